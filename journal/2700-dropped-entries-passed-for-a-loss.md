@@ -10,3 +10,5 @@ A fork at the committed entry lost. Under load the dropped entries are sends, an
 The price is that a channel which only a dropped entry had created counts as deleted. Nobody was told that it exists.
 
 **Test.** `lineages::nodes_that_go_on_without_a_backup_s_uncommitted_entries_have_lost_nothing`, which needs no race, and `sharing::tests`.
+
+**Since then.** That price was a loss. [3200](3200-a-backup-s-last-channels-passed-for-deleted.md) has the fix.

@@ -7,3 +7,5 @@
 **Fix.** They all count as absent. An empty `RUNNEL_HTTP` still closes that port, which is the safe side.
 
 **Test.** `serve::tests::an_empty_variable_hides_neither_the_file_s_guards_nor_its_zone`.
+
+**What failed.** The fix at first missed `RUNNEL_HTTP_ORIGINS`, as an independent test of it found. With tokens, every origin was then allowed.

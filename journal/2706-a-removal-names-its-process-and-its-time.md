@@ -11,7 +11,7 @@ An empty node stops if the removal is later than its own start. The process can'
 
 At first a node that had been vouched for still kept its data. An independent test of the operator's tools showed that every grown single node is such a one: `a-vouched-founder-keeps-deleted-text-when-removed`. The leader now names only a process that it has heard serve, and the vouch no longer counts.
 
-**Limit.** A node keeps its data, and logs that, if it was cut off throughout its drain and the leader has never heard it, or if 256 topics were deleted before it hears of its removal.
+**Limit.** A node keeps its data, and logs that, if it was cut off throughout its drain and the leader has never heard it. [3202](3202-deleted-topics-displaced-a-node-s-removal.md) has lifted a second limit.
 
 **Cost.** 18 bytes for each removed member in the description.
 

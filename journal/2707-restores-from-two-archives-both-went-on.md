@@ -15,3 +15,5 @@
 **Limit.** If the times overlap, either cluster has not yet had a leader, or an earlier build made either plan, nothing says which is later, and the two only refuse each other.
 
 **Tests.** `replaced::the_later_of_two_restores_from_different_archives_replaces_the_earlier`, and `identity::tests`.
+
+**Since then.** This fix and its tests have been [undone](3207-times-can-t-order-two-restores.md).

@@ -9,3 +9,4 @@
 **Test.** The case `a-prune-deletes-another-program-s-backups`.
 
 **What failed.** The fix at first took an operator's copy `NAME.bak` for a backup, as an independent test of it found. The case now has one.
+Another found the same for `NAME-keep`. A name must now end in the four hexadecimal digits that every build has written.

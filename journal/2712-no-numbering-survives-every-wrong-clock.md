@@ -16,3 +16,5 @@ Nodes can't write to the archive, and a restore must work when all earlier machi
 | Refuse to start long after the plan | A large restore takes hours, so any bound leaves the same fault. |
 
 Each machine could record its time in its claim. That would narrow the fault to folders that were restored elsewhere, and to the time between a restore and its start. It has not been built, since it leaves the case as it is.
+
+**A second reader** checked the argument, and agrees. One more way was weighed: nodes begin at most a day above their plan, and a plan leaps a day over each plan without a backup. That gives up 1 for a day and 2 beyond a day, so it only moves the fault to histories with fewer wrong clocks.

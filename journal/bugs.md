@@ -533,6 +533,16 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [2705](2705-an-empty-variable-hid-the-file-s-keys.md) An empty variable hid the file's keys and zone.
 - [2706](2706-a-removal-names-its-process-and-its-time.md) A removal names its process and its time.
 - [2707](2707-restores-from-two-archives-both-went-on.md) Restores from two archives both went on.
+- [320-](320-replicas-disagreed-on-a-limit.md) 320. Replicas disagreed on a limit.
+- [3200](3200-a-backup-s-last-channels-passed-for-deleted.md) A backup's last channels passed for deleted.
+- [3201](3201-an-empty-node-forgot-that-it-had-been-called.md) An empty node forgot that it had been called.
+- [3202](3202-deleted-topics-displaced-a-node-s-removal.md) Deleted topics displaced a node's removal.
+- [3203](3203-a-plan-took-addresses-that-no-node-can-have.md) A plan took addresses that no node can have.
+- [3204](3204-a-plain-bucket-needed-authorities.md) A bucket without TLS needed the system's authorities.
+- [3205](3205-compare-ignored-sessions-and-generations.md) A comparison ignored sessions and generations.
+- [3206](3206-two-limits-of-restores-are-bugs.md) Two limits of restores are bugs (open).
+- [3207](3207-times-can-t-order-two-restores.md) Times can't order restores from two archives (open).
+- [3208](3208-a-second-suspension-passed-for-the-first.md) A second suspension passed for the first.
 - [2708](2708-a-bare-position-counts-as-an-old-one.md) A bare position counts as one from before any restore.
 - [2709](2709-a-prune-deleted-other-programs-backups.md) A prune deleted other programs' backups.
 - [2710](2710-an-archive-s-removals-were-not-synced.md) An archive's removals were not synced.

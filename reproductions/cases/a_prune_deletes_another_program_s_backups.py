@@ -16,6 +16,8 @@ FOREIGN = [
     f"backups/{START}2026-12-31/postgres.dump",
     f"backups/{START}2027-01-08/etc/passwords.kdbx",
     "backups/000000-20270108T131500Z-7c1e.bak/copy",
+    "backups/000000-20270108T131500Z-7c1e-keep/copy",
+    "backups/000000-20270108T131500Z-7c1eold/copy",
     "photos/cat.jpg",
 ]
 

@@ -39,8 +39,11 @@ pub struct Archive {
 /// The number that orders the backups, whatever the clocks of the machines that took them. `None` for any name but a backup's,
 /// since other programs may keep theirs in the same folder, and a prune removes whatever has a number.
 pub fn backup_number(name: &str) -> Option<u64> {
-    let is_plain = name.bytes().all(|byte| byte.is_ascii_alphanumeric() || byte == b'-');
-    backup_second(name).filter(|_| is_plain).and(name.split_once('-')?.0.parse().ok())
+    let [number, _, random] = Vec::from_iter(name.split('-'))[..] else { return None };
+    let is_plain = number.bytes().all(|byte| byte.is_ascii_digit())
+        && random.len() == 4
+        && random.bytes().all(|byte| byte.is_ascii_hexdigit());
+    backup_second(name).filter(|_| is_plain).and(number.parse().ok())
 }
 
 /// The second in which a backup was begun, in milliseconds since the Unix epoch. Its name outlasts its manifest.

@@ -62,9 +62,8 @@ fn write(sources: &[Source], archive: &Archive, options: BackupOptions, now: u64
         };
         let Some((best, others)) = gathered.copies(shard).split_first() else { return Ok(missing) };
         let written = write_shard(&draft, missing, &best.reader.summary, &mut StoppedShard { best, others })?;
-        let (may_be_behind, committed_index) =
-            (gathered.may_be_behind(shard), gathered.committed_index(shard));
-        Ok(ShardManifest { may_be_behind, committed_index, ..written })
+        let (may_be_behind, committed) = (gathered.may_be_behind(shard), gathered.committed(shard));
+        Ok(ShardManifest { may_be_behind, committed, ..written })
     });
     let manifest = Manifest {
         taken_at: now,

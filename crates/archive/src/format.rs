@@ -26,6 +26,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use prost::Message;
+use runnel_engine::offline::Committed;
 use runnel_model::channel::Key;
 use runnel_model::ids::TopicId;
 use runnel_model::summary::Summary;
@@ -115,9 +116,10 @@ pub struct ShardManifest {
     /// A second copy of each block, since one bad byte would otherwise cost all of its channels. Format 6 has none.
     #[prost(message, repeated, tag = "17")]
     pub spare_blocks: Vec<Spare>,
-    /// In a backup of folders, the last index that was certainly committed. Their nodes may go on without any later entries.
-    #[prost(uint64, optional, tag = "18")]
-    pub committed_index: Option<u64>,
+    /// In a backup of folders, the last state that was certainly committed. Their nodes may go on without any later entries.
+    /// If the folders show that none of those was acknowledged, it has the time of the last, since they were no use of a channel.
+    #[prost(message, optional, tag = "19")]
+    pub committed: Option<Committed>,
 }
 
 /// A block and its second copy.

@@ -41,9 +41,11 @@ impl Kinship {
 
     /// The kinship with a grandparent, if `earlier` is the parent's.
     pub fn after(self, earlier: Kinship) -> Kinship {
+        let has_all_of_parent = self.has_last_entry && self.is_conclusive && !self.has_diverged;
+        let shown = if has_all_of_parent { earlier } else { self };
         Kinship {
-            shown_life: self.shown_life.min(earlier.shown_life),
-            shown_time: self.shown_time.min(earlier.shown_time),
+            shown_life: shown.shown_life.min(earlier.shown_life),
+            shown_time: shown.shown_time.min(earlier.shown_time),
             has_last_entry: self.has_last_entry && earlier.has_last_entry,
             has_diverged: self.has_diverged || earlier.has_diverged,
             is_conclusive: self.is_conclusive && earlier.is_conclusive,
@@ -264,5 +266,25 @@ mod tests {
         assert!(!is_refused(with_doubt, [(60, 4), (49, 4)]));
         assert!(is_refused(with_doubt, [(50, 3), (49, 3)]));
         assert!(is_refused([(50, 3), (50, 3)], [(60, 4), (49, 4)]));
+    }
+
+    /// This bug is open, and is among the known issues.
+    #[test]
+    #[should_panic(expected = "it passes for the newest")]
+    fn nodes_that_have_missed_a_salvage_are_outdated_behind_a_damaged_manifest() {
+        let before = Manifest { is_online: true, taken_at: 1_000, ..Default::default() };
+        let earlier = [
+            Listed {
+                name: "000001-19700101T000001Z-0001".into(),
+                state: State::Complete,
+                outline: Some(before),
+            },
+            Listed { name: "000002-19700101T000002Z-0002".into(), state: State::Damaged, outline: None },
+        ];
+        // They have not heard of the second backup, which is of the salvaged cluster.
+        let cluster = Cluster { backed_up_at: 1_000, ..Default::default() };
+        let shards = vec![ShardManifest { time: 4_000, ..Default::default() }];
+        let backup = Manifest { is_online: true, taken_at: 4_000, cluster, shards, ..Default::default() };
+        assert!(why_outdated(&backup, &earlier, &[]).is_some(), "it passes for the newest");
     }
 }

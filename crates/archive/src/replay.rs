@@ -3,11 +3,11 @@
 use std::collections::BTreeMap;
 use std::path::Path;
 
-use runnel_engine::offline::{LogOutline, StoppedNode};
+use runnel_engine::offline::{Committed, LogOutline, StoppedNode};
 use runnel_model::ids::ReplicaId;
 use runnel_model::storage::{Checkpoint, Done, Job, Mark};
 use runnel_proto::ShardId;
-use runnel_proto::wire::Cluster;
+use runnel_proto::wire::{Cluster, Shard};
 use runnel_store::{Error, Opened, SpaceReader};
 
 /// Each shard's logs.
@@ -44,6 +44,8 @@ pub struct Replay<'a> {
     pub logs: &'a Logs,
     /// The last index to apply, given a shard's newest log and all of its logs.
     pub last_index: fn(&LogOutline, &[LogOutline]) -> u64,
+    /// The last index that needs no generation of its own, given the same and the shard's nodes.
+    pub committed: fn(&LogOutline, &[LogOutline], &Shard) -> u64,
     /// In milliseconds since the Unix epoch.
     pub now: u64,
 }
@@ -54,7 +56,7 @@ impl Replay<'_> {
         &self,
         Opened { store, mut buffer, mut writer, .. }: Opened,
         node: StoppedNode,
-    ) -> Result<Vec<(ShardId, ReplicaId, SpaceReader)>, Error> {
+    ) -> Result<Vec<(ShardId, ReplicaId, SpaceReader, Committed)>, Error> {
         let spaces = node.replicas.iter().map(|replica| replica.space()).collect();
         let mut checkpoint = Checkpoint { spaces, next_space: node.next_space, ..Checkpoint::default() };
         let mut applied = Vec::new();
@@ -64,22 +66,27 @@ impl Replay<'_> {
             let (Some(newest), Some(placed)) = (LogOutline::newest_usable(logs), placed) else { continue };
             let Some(last) = replica.follow(newest, &mut buffer) else { continue };
             let (committed, last) =
-                (newest.surely_committed(logs, placed), last.min((self.last_index)(newest, logs)));
+                ((self.committed)(newest, logs, placed), last.min((self.last_index)(newest, logs)));
             if let Some(batch) = buffer.seal(Mark::default()) {
                 writer.write(batch)?;
             }
             let mut done = Vec::new();
             store.run(Job::Load(space, replica.wanted()), &mut done)?;
             let Some(Done::Loaded(_, records)) = done.pop() else { unreachable!("a load gives records") };
-            let changes = replica
+            let (changes, committed) = replica
                 .apply(committed, last, &records, self.now, &mut checkpoint.next_space)
                 .map_err(|_| Error::Unreadable(format!("a record of shard {shard}")))?;
-            applied.extend(changes.iter().map(|it| (it.fork.map_or(shard, |fork| fork.shard), id, it.space)));
+            applied.extend(
+                changes.iter().map(|it| (it.fork.map_or(shard, |fork| fork.shard), id, it.space, committed)),
+            );
             checkpoint.spaces.extend(changes[1..].iter().map(|child| child.space));
             checkpoint.changes.extend(changes);
         }
         store.run(Job::Checkpoint(checkpoint), &mut Vec::new())?;
         let reader = |space| store.read_space(space).expect("it has just had a checkpoint");
-        Ok(applied.into_iter().map(|(shard, id, space)| (shard, id, reader(space))).collect())
+        Ok(applied
+            .into_iter()
+            .map(|(shard, id, space, committed)| (shard, id, reader(space), committed))
+            .collect())
     }
 }

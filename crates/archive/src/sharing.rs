@@ -4,10 +4,12 @@
 //! shares the base's extents only if its record is unchanged, or the source has the last of their messages, with its time.
 //! And each extent is read back first, so that no backup is built on a damaged one.
 
+use runnel_engine::offline::Committed;
 use runnel_model::backup::{MAX_RANGES, MessageRange, MessageRanges, Messages, Stop, StoredChannel, Wanted};
 use runnel_model::channel::Record;
 use runnel_model::codec::Reader;
 use runnel_model::summary::{LogEnd, Summary};
+use runnel_proto::NEVER;
 use xxhash_rust::xxh3::xxh3_128;
 
 use crate::Error;
@@ -35,8 +37,6 @@ pub struct Comparison<'a> {
     /// `None` once a part of the base could not be read.
     channels: Option<Channels<'a>>,
     kinship: Kinship,
-    /// The shard has gone on without some of the base's uncommitted entries, which explains any channel that differs.
-    has_dropped_entries: bool,
 }
 
 /// A message that the source must have if the channel at `place` is to share anything.
@@ -57,7 +57,7 @@ impl<'a> Comparison<'a> {
         let then = &base.shard;
         // Shards split, and never merge.
         let has_grown = shard.first_hash < then.first_hash || shard.end_hash > then.end_hash;
-        let (has_diverged, mut has_dropped_entries) = (shard.last_life < then.last_life || has_grown, false);
+        let has_diverged = shard.last_life < then.last_life || has_grown;
         let mut kinship = Kinship { has_diverged, ..Kinship::default() };
         let earlier = draft.unless_unreadable(read_summary(draft.archive, then))?;
         if let Some(earlier) = earlier.as_ref().filter(|_| base.is_of_same_cluster) {
@@ -67,16 +67,19 @@ impl<'a> Comparison<'a> {
             kinship.has_diverged |= summary.contradicts(earlier);
             kinship.is_conclusive = summary.reaches_back_to(earlier);
             kinship.is_other_generation = summary.generations != earlier.generations;
-            has_dropped_entries = !has_grown
-                && then.committed_index.is_some_and(|index| parts_only_after(index, summary, earlier));
+            // The later entries may have been acknowledged, and then undone with folders that were put back.
+            let is_shared = |it: &Committed| !has_grown && parts_only_after(it.index, summary, earlier);
+            if let Some(committed) = then.committed.filter(is_shared) {
+                kinship.has_diverged = true;
+                kinship.show(committed.last_life, committed.time);
+            }
         }
         let channels = earlier.map(|_| Channels::new(draft.archive, then));
-        Ok(Comparison { draft, base, channels, kinship, has_dropped_entries })
+        Ok(Comparison { draft, base, channels, kinship })
     }
 
     /// The shard's kinship with its parent.
-    pub fn end(mut self) -> Kinship {
-        self.kinship.has_diverged &= !self.has_dropped_entries;
+    pub fn end(self) -> Kinship {
         self.base.kinship.map_or(self.kinship, |earlier| self.kinship.after(earlier))
     }
 
@@ -131,9 +134,7 @@ impl<'a> Comparison<'a> {
         if earlier.record == record {
             self.kinship.show(retained.life, Record::decode(record).map_or(0, |it| it.active_at));
         }
-        let end_in = |record: &[u8]| Record::decode(record).map_or(0, |it| it.suspended_until());
-        let end = end_in(record);
-        let was_suspended = end != 0 && end == end_in(&earlier.record);
+        let was_suspended = end_of_span(record).is_some_and(|end| end_of_span(&earlier.record) == Some(end));
         earlier.suspended_by = was_suspended.then(|| earlier.suspended_by.unwrap_or(self.base.shard.time));
         let is_beyond_end = |it: &Extent| it.first + it.count > retained.last + 1;
         self.kinship.has_diverged |= earlier.extents.iter().any(is_beyond_end);
@@ -150,6 +151,14 @@ impl<'a> Comparison<'a> {
         });
         Ok(earlier)
     }
+}
+
+/// The end of a record's suspension, if that tells it from any other. Two for ever, or until one time of day, end together.
+fn end_of_span(record: &[u8]) -> Option<u64> {
+    let record = Record::decode(record).ok()?;
+    let is_span =
+        record.suspended_without_groups_until == 0 && record.cursors.iter().all(|it| it.until_time == 0);
+    Some(record.suspended_until()).filter(|end| is_span && (1..NEVER).contains(end))
 }
 
 /// The last of an extent's messages, as a page would have it alone.

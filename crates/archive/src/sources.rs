@@ -5,7 +5,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 
-use runnel_engine::offline::{LogOutline, StoppedNode};
+use runnel_engine::offline::{Committed, LogOutline, StoppedNode};
 use runnel_model::summary::{LogEnd, Summary};
 use runnel_proto::wire::{Cluster, Shard};
 use runnel_proto::{NodeId, ShardId};
@@ -75,6 +75,8 @@ impl Source {
 pub struct ShardCopy<'a> {
     pub folder: &'a Path,
     pub reader: SpaceReader,
+    /// In a shard that the replay has split off, this is the parent's.
+    committed: Committed,
 }
 
 /// What some folders have together.
@@ -123,10 +125,13 @@ impl<'a> Gathered<'a> {
             cluster: &self.cluster,
             logs: &self.logs,
             last_index: |newest, _| newest.end().index,
+            committed: LogOutline::surely_committed,
             now,
         };
-        for (shard, _, reader) in replay.apply(opened, node).map_err(Error::folder(&source.path))? {
-            self.copies.entry(shard).or_default().push(ShardCopy { folder: &source.path, reader });
+        for (shard, _, reader, committed) in
+            replay.apply(opened, node).map_err(Error::folder(&source.path))?
+        {
+            self.copies.entry(shard).or_default().push(ShardCopy { folder: &source.path, reader, committed });
         }
         Ok(())
     }
@@ -156,12 +161,23 @@ impl<'a> Gathered<'a> {
         self.copies.get(&shard).map_or(&[], Vec::as_slice)
     }
 
-    /// The last index of a shard that no later leader can replace. A shard that has no log yet is in an ancestor's.
-    pub fn committed_index(&self, shard: ShardId) -> Option<u64> {
-        self.cluster.lineage(self.cluster.shard(shard)?).find_map(|placed| {
-            let logs = self.logs.get(&ShardId(placed.id))?;
-            Some(LogOutline::newest_usable(logs)?.surely_committed(logs, placed))
-        })
+    /// What a shard keeps of its most complete copy, whichever node leads next. See [`ShardManifest::committed`].
+    ///
+    /// [`ShardManifest::committed`]: crate::format::ShardManifest::committed
+    pub fn committed(&self, shard: ShardId) -> Option<Committed> {
+        let ShardCopy { reader, committed, .. } = self.copies(shard).first()?;
+        let logs = self.logs.get(&shard).map_or(&[][..], Vec::as_slice);
+        let is_known_to_lack_it = |voter: &u64| {
+            let mut own = logs.iter().filter(|log| log.replica.0 == *voter);
+            self.final_replicas.contains(&(shard.0, *voter))
+                && own.all(|log| log.end().index <= committed.index)
+        };
+        let was_not_acknowledged = reader.summary.members_changed_at <= committed.index
+            && reader.summary.majorities().map(Vec::from_iter).iter().any(|voters| {
+                2 * voters.iter().filter(|voter| is_known_to_lack_it(voter)).count() > voters.len()
+            });
+        let time = if was_not_acknowledged { reader.summary.time } else { committed.time };
+        Some(Committed { time, ..*committed })
     }
 
     /// Whether some entry was committed that most of its voters' folders lack. Those nodes have then gone on since, and may have

@@ -9,8 +9,6 @@
 //! 4. Every greeting lists the identities that the sender's has replaced. A node that finds its own there stops for good and
 //!    keeps its data, unless its disk survived the salvage. That one waits until the operator's command reaches it,
 //!    or is rebuilt if it turns out to be an earlier copy of that disk.
-//! 5. Restores from two archives don't list each other, but both list their original. One replaces the other if it was planned
-//!    and started after the other was planned and started. So a wrong clock on one machine can't decide for the earlier one.
 //!
 //! Any other old disk has the identity of its cluster, and is found out by its disk witnesses.
 
@@ -37,12 +35,6 @@ pub struct ClusterIdentity {
     /// The ids of the members.
     #[prost(uint32, repeated, tag = "6")]
     pub members: Vec<u32>,
-    /// [`Cluster::planned_at`].
-    #[prost(uint64, tag = "7")]
-    pub planned_at: u64,
-    /// [`Cluster::started_at`].
-    #[prost(uint64, tag = "8")]
-    pub started_at: u64,
 }
 
 impl From<&Cluster> for ClusterIdentity {
@@ -54,8 +46,6 @@ impl From<&Cluster> for ClusterIdentity {
             replaced_epochs: cluster.replaced_epochs.clone(),
             surviving_disks: cluster.surviving_disks.clone(),
             members: cluster.members.iter().map(|member| member.id).collect(),
-            planned_at: cluster.planned_at,
-            started_at: cluster.started_at,
         }
     }
 }
@@ -65,15 +55,6 @@ impl ClusterIdentity {
     pub fn replaces(&self, other: &ClusterIdentity) -> bool {
         self.replaced_ids.contains(&other.id)
             || self.id == other.id && self.replaced_epochs.contains(&other.epoch)
-            || self.is_later_rival_of(other)
-    }
-
-    fn is_later_rival_of(&self, other: &ClusterIdentity) -> bool {
-        self.id != other.id
-            && !other.replaced_ids.contains(&self.id)
-            && self.replaced_ids.iter().any(|id| other.replaced_ids.contains(id))
-            && other.started_at != 0
-            && self.planned_at.min(self.started_at) > other.planned_at.max(other.started_at)
     }
 
     /// Says what has become of an identity that this one replaces.
@@ -111,26 +92,12 @@ pub enum Superseded {
 mod tests {
     use super::*;
 
+    /// This bug is open, and is among the known issues.
     #[test]
-    fn of_two_restores_that_know_only_their_original_no_single_clock_makes_the_earlier_win() {
-        let restore = |id, (planned_at, started_at)| ClusterIdentity {
-            id,
-            replaced_ids: vec![1],
-            planned_at,
-            started_at,
-            ..Default::default()
-        };
-        let winners = |first, second| {
-            let (first, second) = (restore(2, first), restore(3, second));
-            [first.replaces(&second), second.replaces(&first)]
-        };
-        assert_eq!(winners((10, 11), (20, 21)), [false, true]);
-        for (first, second) in
-            [((99, 11), (20, 21)), ((10, 11), (5, 21)), ((10, 11), (5, 0)), ((10, 99), (20, 21))]
-        {
-            assert_eq!(winners(first, second), [false, false]);
-        }
-        let stranger = ClusterIdentity { replaced_ids: vec![9], ..restore(3, (20, 21)) };
-        assert!(!stranger.replaces(&restore(2, (10, 11))));
+    #[should_panic(expected = "both go on")]
+    fn one_of_two_restores_from_different_archives_replaces_the_other() {
+        let [first, second] =
+            [2, 3].map(|id| ClusterIdentity { id, replaced_ids: vec![1], ..Default::default() });
+        assert!(first.replaces(&second) || second.replaces(&first), "both go on");
     }
 }

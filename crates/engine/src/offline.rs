@@ -68,6 +68,20 @@ pub struct StoppedReplica {
     state: State,
 }
 
+/// The last state of a shard that no later leader can replace.
+#[derive(Clone, Copy, PartialEq, prost::Message)]
+pub struct Committed {
+    /// Its last entry's index.
+    #[prost(uint64, tag = "1")]
+    pub index: u64,
+    /// The last life that it had given out.
+    #[prost(uint64, tag = "2")]
+    pub last_life: u64,
+    /// Its last entry's time.
+    #[prost(uint64, tag = "3")]
+    pub time: u64,
+}
+
 /// Enough of a replica's log to compare it with another.
 #[derive(Clone, Debug)]
 pub struct LogOutline {
@@ -188,7 +202,7 @@ impl StoppedReplica {
     }
 
     /// Applies the entries up to `last`, and gives what a checkpoint must store. Those after `committed` are in a generation
-    /// that begins `now`. The children of any splits among them follow the replica itself.
+    /// that begins `now`. The children of any splits among them follow the replica itself. It also gives the state before that generation.
     pub fn apply(
         mut self,
         committed: u64,
@@ -196,10 +210,11 @@ impl StoppedReplica {
         wanted: &Records,
         now: LogTime,
         next_space: &mut SpaceId,
-    ) -> Result<Vec<Changes>, Malformed> {
+    ) -> Result<(Vec<Changes>, Committed), Malformed> {
         self.state.loaded(wanted)?;
         while self.state.apply_next(committed.min(last), &mut Counters::default()).is_some() {}
         let summary = &mut self.state.summary;
+        let committed = Committed { index: summary.index, last_life: summary.lives, time: summary.time };
         if summary.index < last {
             summary.generations.push(generation_above(highest_number(summary), now));
         }
@@ -210,7 +225,7 @@ impl StoppedReplica {
         let mut changes = vec![self.state.take_changes()];
         changes
             .extend(self.state.take_offspring(|| std::mem::replace(next_space, SpaceId(next_space.0 + 1))));
-        Ok(changes)
+        Ok((changes, committed))
     }
 }
 
@@ -263,8 +278,6 @@ pub fn refound(before: &Cluster, id: u64, founders: Vec<Member>, highest: u64, n
         last_node: cluster.last_node,
         epoch: cluster.epoch,
         replaced_ids: cluster.replaced_ids,
-        planned_at: now,
-        started_at: 0,
         replaced_epochs: cluster.replaced_epochs,
         surviving_disks: cluster.surviving_disks,
         // A backup has nothing that had died before it, so an order to erase has no work left.
@@ -369,7 +382,7 @@ mod tests {
             let last = replica.follow(newest, &mut Counted::default())?;
             let wanted = replica.wanted();
             let sessions = Sessions::restore(
-                &replica.apply(last, last, &wanted, 0, &mut SpaceId(9)).unwrap()[0].sessions,
+                &replica.apply(last, last, &wanted, 0, &mut SpaceId(9)).unwrap().0[0].sessions,
             )
             .unwrap();
             Some((0..=u8::MAX).filter(|&name| sessions.of_client(&[name; 16]).is_some()).collect())

@@ -1,6 +1,6 @@
 //! How a node is set up, and the settings that it refuses to start with.
 
-use std::net::{SocketAddr, ToSocketAddrs};
+use std::net::{IpAddr, SocketAddr, ToSocketAddrs};
 use std::num::NonZeroUsize;
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -138,7 +138,7 @@ impl Config {
 /// Refuses the founders of a restored cluster, if nodes could not start with their addresses and zones.
 pub fn check_founders(founders: &[Member]) -> Result<(), Error> {
     for (at, Member { address, zone, .. }) in founders.iter().enumerate() {
-        let problem = if !has_fixed_port(address) {
+        let problem = if !has_fixed_port(address) || !has_valid_host(address) {
             format!("{address:?} is not HOST:PORT with a fixed port")
         } else if is_wildcard(address) && founders.len() > 1 {
             format!("other nodes can't reach a node at {address}; give the address that it will advertise")
@@ -159,6 +159,14 @@ pub fn check_founders(founders: &[Member]) -> Result<(), Error> {
 fn has_fixed_port(address: &str) -> bool {
     let is_fixed = |port: &str| port.parse::<u16>().is_ok_and(|port| port != 0);
     address.rsplit_once(':').is_some_and(|(host, port)| !host.is_empty() && is_fixed(port))
+}
+
+/// Whether the host is an IP address or could be a name. It need not resolve on this machine.
+fn has_valid_host(address: &str) -> bool {
+    let host = address.rsplit_once(':').map_or(address, |(host, _)| host);
+    address.parse::<SocketAddr>().is_ok()
+        || host.parse::<IpAddr>().is_ok()
+        || host.bytes().all(|it| it.is_ascii_alphanumeric() || b"-._".contains(&it))
 }
 
 /// Whether an address, such as `0.0.0.0:7400`, means a different machine to each that uses it.

@@ -55,7 +55,7 @@ pub enum Aim {
 #[derive(Default)]
 pub struct Callers {
     count: AtomicUsize,
-    /// What a member has last offered.
+    /// What a member has last offered. One that has this node's address makes way only for another that has.
     offered: Mutex<Option<Greeting>>,
 }
 
@@ -91,6 +91,8 @@ struct Search<'a> {
     newest: Option<Cluster>,
     /// From a member that has called this node.
     offered: &'a Mutex<Option<Greeting>>,
+    /// The last of those that has this node's address, until it is welcome. Members stop calling once they have removed it.
+    offer: Option<Cluster>,
     /// An identity that is known to have replaced others.
     successor: Option<ClusterIdentity>,
     /// Some member has passed its request to join on to the control group.
@@ -130,7 +132,8 @@ pub fn find_cluster(
     let own_ip = listener.local_addr()?.ip();
     while_answering(config, own, listener, |Callers { offered, .. }| {
         let (started, trouble) = (Instant::now(), String::new());
-        Search { config, own, own_ip, aim, started, newest, offered, successor, is_heeded: false, trouble }
+        let (offer, is_heeded) = (None, false);
+        Search { config, own, own_ip, aim, started, newest, offered, offer, successor, is_heeded, trouble }
             .run(stop)
     })?
 }
@@ -270,13 +273,19 @@ impl Search<'_> {
         Ok(is_known_epoch)
     }
 
-    fn take_offer(&mut self) -> Result<Option<Cluster>, Error> {
-        let Some(offer) = self.offered.lock().take().and_then(|greeting| greeting.cluster) else {
-            return Ok(None);
-        };
-        if !self.is_wanted(&offer)? {
-            return Ok(None);
+    /// The newest offer that is wanted and has this node's address.
+    fn last_offer(&mut self) -> Result<Option<Cluster>, Error> {
+        let fresh = self.offered.lock().take().and_then(|greeting| greeting.cluster);
+        for offer in [fresh, self.offer.take()].into_iter().flatten() {
+            if self.is_wanted(&offer)? && self.own_member(&offer).is_some() {
+                return Ok(Some(offer));
+            }
         }
+        Ok(None)
+    }
+
+    fn take_offer(&mut self) -> Result<Option<Cluster>, Error> {
+        let Some(offer) = self.last_offer()? else { return Ok(None) };
         let Some(own) = self.own_member(&offer) else { return Ok(None) };
         let names_one = self.config.named().next().is_some();
         // Only the founding of a new cluster can have named this disk.
@@ -285,7 +294,11 @@ impl Search<'_> {
             Some(newest) => offer.id == newest.id && offer.recency() >= newest.recency(),
             None => names_this_disk || !names_one || self.started.elapsed() >= NAMED_FIRST,
         };
-        Ok(is_welcome.then_some(offer))
+        if is_welcome {
+            return Ok(Some(offer));
+        }
+        self.offer = self.newest.is_none().then_some(offer);
+        Ok(None)
     }
 
     fn own_member<'c>(&self, cluster: &'c Cluster) -> Option<&'c Member> {
@@ -333,6 +346,14 @@ impl Search<'_> {
         }
         if self.own_member(&cluster).is_some() || self.aim != Aim::Belong {
             return Ok(Some(cluster));
+        }
+        // It was called as a member, so the removal may be meant for this process. The broker finds that out.
+        if self.newest.is_none()
+            && !self.config.join.is_empty()
+            && let Some(offer) =
+                self.last_offer()?.filter(|it| (it.id, it.epoch) == (cluster.id, cluster.epoch))
+        {
+            return Ok(Some(offer));
         }
         if self.config.join.is_empty() {
             return Err(Error::Config(format!(
@@ -403,7 +424,13 @@ fn answer(mut line: Line, own: &Greeting, offered: &Mutex<Option<Greeting>>) -> 
     let is_member = Greeting::read(&mut line, received)?.cluster_id != 0;
     line.send(&own.to_frame())?;
     if is_member && let offer @ Greeting { cluster: Some(_), .. } = Greeting::read(&mut line, received)? {
-        *offered.lock() = Some(offer);
+        let has_address = |offer: &Greeting| {
+            offer.cluster.iter().flat_map(|it| &it.members).any(|member| member.address == own.address)
+        };
+        let mut offered = offered.lock();
+        if has_address(&offer) || !offered.as_ref().is_some_and(has_address) {
+            *offered = Some(offer);
+        }
     }
     Ok(())
 }

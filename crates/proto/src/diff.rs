@@ -9,6 +9,8 @@ use crate::{NodeId, ShardId};
 
 /// Whoever has missed more removals than this gets the whole description.
 const MAX_REMOVALS: usize = 256;
+/// The records of the last members to be removed outlast those, since each tells its node whether to delete its data.
+const KEPT_MEMBER_REMOVALS: usize = 64;
 
 impl Cluster {
     /// Raises the version, for a change that will [stamp](Self::stamp_placement) what it touches.
@@ -39,22 +41,24 @@ impl Cluster {
         self.shards.iter().map(|it| it.changed_version).chain(members).chain(removals).max().unwrap_or(0)
     }
 
-    /// The record of a member's removal, unless many others have displaced it.
+    /// The record of a member's removal, unless those of many other members have displaced it.
     pub fn removal_of(&self, node: NodeId) -> Option<&Removal> {
         self.removals.iter().find(|removal| removal.member == node.0)
     }
 
     pub(crate) fn note_removal(&mut self, removal: Removal) {
         self.removals.push(removal);
-        if self.removals.len() > MAX_REMOVALS {
-            self.forget_diffs_before(self.removals[0].version);
+        if let Some(oldest) = self.removals.iter().nth_back(MAX_REMOVALS) {
+            self.forget_diffs_before(oldest.version);
         }
     }
 
     /// Has everyone with an older version than this one get the whole description.
     pub fn forget_diffs_before(&mut self, version: u64) {
         self.diffs_from = self.diffs_from.max(version);
-        self.removals.retain(|removal| removal.version > self.diffs_from);
+        let mut of_members = self.removals.iter().filter(|removal| removal.member != 0);
+        let displaced = of_members.nth_back(KEPT_MEMBER_REMOVALS).map_or(0, |removal| removal.version);
+        self.removals.retain(|it| it.version > self.diffs_from || it.member != 0 && it.version > displaced);
     }
 
     fn oldest_base(&self) -> u64 {

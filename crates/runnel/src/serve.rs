@@ -322,7 +322,7 @@ impl Settings {
         {
             path.take_if(|path| path.as_os_str().is_empty());
         }
-        for list in [&mut self.peers, &mut self.join, &mut self.http_hosts] {
+        for list in [&mut self.peers, &mut self.join, &mut self.http_hosts, &mut self.http_origins] {
             list.retain(|text| !text.is_empty());
         }
         Settings {
@@ -540,7 +540,8 @@ mod tests {
     fn an_empty_variable_hides_neither_the_file_s_guards_nor_its_zone() {
         let with = |value: &str| {
             let names = ["token_keys", "tls", "tls_cert", "tls_key", "tls_ca", "tls_node_name", "zone"];
-            toml::from_str::<Settings>(&names.map(|name| format!("{name} = '{value}'\n")).concat()).unwrap()
+            let texts = names.map(|name| format!("{name} = '{value}'\n")).concat();
+            toml::from_str::<Settings>(&format!("{texts}http_origins = ['{value}']")).unwrap()
         };
         assert_eq!(format!("{:?}", with("").or(with("a"), |_| false)), format!("{:?}", with("a")));
     }

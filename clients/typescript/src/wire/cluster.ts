@@ -16,8 +16,6 @@ export interface Cluster {
   topicsVersion: bigint;
   epoch: bigint;
   replacedIds: bigint[];
-  plannedAt: bigint;
-  startedAt: bigint;
   replacedEpochs: bigint[];
   survivingDisks: bigint[];
   eraseWithin: bigint;
@@ -340,8 +338,6 @@ function createBaseCluster(): Cluster {
     topicsVersion: 0n,
     epoch: 0n,
     replacedIds: [],
-    plannedAt: 0n,
-    startedAt: 0n,
     replacedEpochs: [],
     survivingDisks: [],
     eraseWithin: 0n,
@@ -416,18 +412,6 @@ export const Cluster: MessageFns<Cluster> = {
         writer.fixed64(v);
       }
       writer.join();
-    }
-    if (message.plannedAt !== 0n) {
-      if (BigInt.asUintN(64, message.plannedAt) !== message.plannedAt) {
-        throw new globalThis.Error("value provided for field message.plannedAt of type uint64 too large");
-      }
-      writer.uint32(2160).uint64(message.plannedAt);
-    }
-    if (message.startedAt !== 0n) {
-      if (BigInt.asUintN(64, message.startedAt) !== message.startedAt) {
-        throw new globalThis.Error("value provided for field message.startedAt of type uint64 too large");
-      }
-      writer.uint32(2168).uint64(message.startedAt);
     }
     if (message.replacedEpochs.length !== 0) {
       writer.uint32(98).fork();
@@ -620,22 +604,6 @@ export const Cluster: MessageFns<Cluster> = {
             }
 
             break;
-          }
-          case 270: {
-            if (tag !== 2160) {
-              break;
-            }
-
-            message.plannedAt = reader.uint64() as bigint;
-            continue;
-          }
-          case 271: {
-            if (tag !== 2168) {
-              break;
-            }
-
-            message.startedAt = reader.uint64() as bigint;
-            continue;
           }
           case 12: {
             if (tag === 97) {

@@ -116,12 +116,15 @@ impl<Guard> StoppedDisks<Guard> {
     ) -> Result<StoppedDisks<Guard>, Error> {
         let nodes = folders.iter().enumerate().map(|(place, folder)| Ok((folder.as_path(), open(place)?.1)));
         let (cluster, logs) = outline_logs(nodes)?;
-        let replay = Replay { cluster: &cluster, logs: &logs, last_index: LogOutline::common_end, now };
+        // A child that only the replay splits off would inherit a generation that its other replicas lack.
+        let committed = |_: &_, _: &_, _: &_| u64::MAX;
+        let replay =
+            Replay { cluster: &cluster, logs: &logs, last_index: LogOutline::common_end, committed, now };
         let (mut replicas, mut guards) = (BTreeMap::<_, Vec<_>>::new(), Vec::new());
         for (place, folder) in folders.iter().enumerate() {
             let (opened, node, guard) = open(place)?;
             guards.push(guard);
-            for (shard, id, reader) in replay.apply(opened, node).map_err(Error::folder(folder))? {
+            for (shard, id, reader, _) in replay.apply(opened, node).map_err(Error::folder(folder))? {
                 replicas.entry(shard).or_default().push(Replica { id, folder: folder.clone(), reader });
             }
         }

@@ -57,6 +57,10 @@ fn gist(summary: &Summary) -> impl PartialEq {
         summary.topics_version,
         summary.first_hash,
         summary.end_hash,
+        summary.last_session,
+        &summary.sessions,
+        &summary.generations,
+        summary.offsets_void_before,
     )
 }
 
@@ -215,5 +219,22 @@ impl<'a> Walk<'a> {
                 != self.unread.get(&eras.topic().id).copied().unwrap_or_default()
         });
         ComparedReplica { is_miscounted, ..self.found }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn replicas_differ_if_their_sessions_or_generations_do() {
+        let summaries = [
+            Summary::default(),
+            Summary { last_session: 1, ..Summary::default() },
+            Summary { sessions: vec![1], ..Summary::default() },
+            Summary { generations: vec![1], ..Summary::default() },
+            Summary { offsets_void_before: 1, ..Summary::default() },
+        ];
+        assert!(summaries[1..].iter().all(|other| gist(other) != gist(&summaries[0])));
     }
 }

@@ -79,20 +79,31 @@ struct Connector {
 
 impl HttpConnector for Connector {
     fn connect(&self, options: &ClientOptions) -> object_store::Result<HttpClient> {
-        let mut builder = reqwest::Client::builder();
-        if let Some(file) = std::env::var_os("AWS_CA_BUNDLE").filter(|file| !file.is_empty()) {
-            builder = builder.tls_certs_only(read_bundle(file.as_ref()).map_err(|cause| {
-                object_store::Error::Generic { store: "S3", source: format!("AWS_CA_BUNDLE: {cause}").into() }
-            })?);
-        }
-        let client = builder
-            .user_agent("runnel")
-            .https_only(options.get_config_value(&ClientConfigKey::AllowHttp).is_none_or(|it| it != "true"))
-            .http1_only()
-            .redirect(reqwest::redirect::Policy::none())
-            .connect_timeout(CONNECT_TIME)
-            .build()
-            .map_err(|cause| object_store::Error::Generic { store: "S3", source: cause.into() })?;
+        let allows_http =
+            options.get_config_value(&ClientConfigKey::AllowHttp).is_some_and(|it| it == "true");
+        let builder = || {
+            reqwest::Client::builder()
+                .user_agent("runnel")
+                .https_only(!allows_http)
+                .http1_only()
+                .redirect(reqwest::redirect::Policy::none())
+                .connect_timeout(CONNECT_TIME)
+        };
+        let client = match std::env::var_os("AWS_CA_BUNDLE").filter(|file| !file.is_empty()) {
+            Some(file) => {
+                let authorities =
+                    read_bundle(file.as_ref()).map_err(|cause| object_store::Error::Generic {
+                        store: "S3",
+                        source: format!("AWS_CA_BUNDLE: {cause}").into(),
+                    })?;
+                builder().tls_certs_only(authorities).build()
+            }
+            // A store without TLS needs no authorities, and the system may have none. The source of a role's keys may need them.
+            None if allows_http => builder().build().or_else(|_| builder().tls_certs_only([]).build()),
+            None => builder().build(),
+        };
+        let client =
+            client.map_err(|cause| object_store::Error::Generic { store: "S3", source: cause.into() })?;
         Ok(HttpClient::new(Transport { client, stall_time: self.stall_time }))
     }
 }

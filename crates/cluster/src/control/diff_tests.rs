@@ -79,6 +79,23 @@ fn whoever_has_missed_very_many_deletions_gets_no_difference() {
 }
 
 #[test]
+fn a_member_s_removal_outlasts_very_many_deletions_also_in_a_copy_that_follows_by_differences() {
+    let mut cluster = founded(&[""; 4]);
+    let before = cluster.clone();
+    cluster.begin_version();
+    cluster.members.pop();
+    cluster.stamp_placement(&before);
+    let mut copy = cluster.clone();
+    for number in 0..300 {
+        log(&mut cluster, Kind::CreateTopic(named(number))).unwrap();
+        log(&mut cluster, Kind::DeleteTopic(named(number).name)).unwrap();
+        assert!(copy.apply(&cluster.diff_since(copy.version).unwrap()));
+    }
+    assert!(cluster.removal_of(NodeId(4)).is_some());
+    assert_eq!(copy, cluster);
+}
+
+#[test]
 fn a_description_without_stamps_gives_no_difference_from_its_past() {
     let mut stamped = founded(&[""]);
     log(&mut stamped, Kind::CreateTopic(named(1))).unwrap();

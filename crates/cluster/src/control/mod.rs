@@ -124,14 +124,6 @@ pub fn date_removal(cluster: &mut Cluster, logged: &[u8], time: u64) {
     }
 }
 
-/// Takes the time of each of the control group's entries, and records the first one after a restore.
-pub fn date_start(cluster: &mut Cluster, time: u64) {
-    if cluster.planned_at != 0 && cluster.started_at == 0 {
-        cluster.begin_version();
-        cluster.started_at = time;
-    }
-}
-
 /// Makes a change from the log and gives it, or else leaves the description as it is.
 pub fn apply(cluster: &mut Cluster, logged: &[u8]) -> Result<Admin, Error> {
     let (Ok(admin), Ok(limits)) = (Admin::decode(logged), topics::Limits::decode(logged)) else {

@@ -320,10 +320,11 @@ async fn an_interrupted_backup_or_restore_is_not_taken_for_a_whole_one() {
     fs::remove_file(pack).unwrap();
     fs::write(pack, bytes).unwrap();
 
-    let (whole, later) = (pack.parent().unwrap(), archive.path().join("backups/000002-20270101T000000Z"));
+    let (whole, later) =
+        (pack.parent().unwrap(), archive.path().join("backups/000002-20270101T000000Z-7c1e"));
     disk::copy(whole, &later).unwrap();
     fs::rename(later.join("manifest"), later.join("manifest.new")).unwrap();
-    for flags in ["", "--backup 000002-20270101T000000Z"] {
+    for flags in ["", "--backup 000002-20270101T000000Z-7c1e"] {
         restore_one_node(archive.path(), &data, flags).await.failed(1, "never finished");
     }
     let flags = format!("{address} --backup {}", whole.file_name().unwrap().display());
@@ -382,6 +383,9 @@ async fn mistaken_folders_and_addresses_are_refused() {
     for (flags, words) in [
         ("--nodes a:1,a:1", "named twice"),
         ("--nodes a", "not HOST:PORT"),
+        ("--nodes 'a:1, b:1'", "not HOST:PORT"),
+        ("--nodes 'a:1 b:1'", "not HOST:PORT"),
+        ("--nodes http://a:1", "not HOST:PORT"),
         ("--nodes a:1,0.0.0.0:1", "can't reach"),
         ("--nodes a:1,b:1 --zones x", "one zone for each"),
         ("--replace --nodes a:1 --backup ../plans", "does not exist"),

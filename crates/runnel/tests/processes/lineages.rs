@@ -267,18 +267,52 @@ async fn a_backup_has_no_topic_s_deletion_without_the_send_before_it() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_suspension_from_before_the_branches_parted_brings_no_deleted_channel_back() {
+    delete_after_an_old_suspension("1d").await;
+}
+
+/// This bug is open, and is among the known issues.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the erasure does not cover the backup")]
+async fn an_old_suspension_for_ever_brings_no_deleted_channel_back() {
+    delete_after_an_old_suspension("forever").await;
+}
+
+async fn delete_after_an_old_suspension(span: &str) {
     let mut history = History::begin();
     history.send(&["chat", "other"], "a secret").await;
-    history.run("channel suspend chat --for 1d").await.ok();
+    history.run(&format!("channel suspend chat --for {span}")).await.ok();
     let monday = history.back_up().await;
     history.send(&["other"], "hello").await;
     history.back_up().await;
     let wednesday = history.back_up().await;
     history.restore(&format!("--backup {monday}")).await;
     history.run("channel delete chat --force").await.ok();
-    history.run("cluster erase --archive archive").await.ok();
+    let erased = history.run("cluster erase --archive archive").await;
+    assert!(!erased.stderr.contains(&wednesday), "the erasure does not cover the backup: {erased:?}");
+    erased.ok();
     history.restore(&format!("--backup {wednesday} --undelete")).await;
     assert_eq!(history.channels().await, ["other"]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_second_suspension_with_the_same_end_does_not_pass_for_the_first() {
+    for end in ["--for forever", "--until 2100-01-01T00:00:00Z"] {
+        let mut history = History::begin();
+        history.send(&["chat"], "hello").await;
+        history.run(&format!("channel suspend chat {end}")).await.ok();
+        history.back_up().await;
+        history.run("channel resume chat").await.ok();
+        history.send(&["other"], "shows how much the branches share").await;
+        history.copy_folders("copy");
+        history.run(&format!("channel suspend chat {end}")).await.ok();
+        let second = history.back_up().await;
+        history.put_folders_back("copy");
+        // The archive can't tell this from an expiry.
+        history.run("channel delete chat --force").await.ok();
+        history.back_up().await;
+        history.restore(&format!("--backup {second}")).await;
+        assert_eq!(history.channels().await, ["chat", "other"], "{end}");
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -317,4 +351,34 @@ async fn nodes_that_go_on_without_a_backup_s_uncommitted_entries_have_lost_nothi
     history.run("cluster erase --archive archive").await.ok();
     history.restore(&format!("--undelete --backup {}", said.split_whitespace().nth(1).unwrap())).await;
     assert_eq!(history.channels().await, ["kept"]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_loss_of_a_backup_s_last_entries_is_not_taken_for_a_deletion() {
+    let mut history = History::of(Cluster::start_sharded(3, 1, 0));
+    history.send(&["gone", "kept"], "hello").await;
+    let cluster = &mut history.cluster;
+    cluster.until_whole();
+    let client = cluster.client().await;
+    client.send("kept", "acknowledged").await.unwrap();
+    let deposed = cluster.leader(ShardId(1)).await;
+    let others = cluster.others(deposed);
+    others.into_iter().for_each(|node| cluster.pause(node).unwrap());
+    let unconfirmed = client.with_deadline(QUIET).send("new", "the last entry");
+    until("the leader has it", async || cluster.find_in_log(deposed, b"the last entry").is_some()).await;
+    cluster.kill_all();
+    unconfirmed.await.unwrap_err();
+    drop(client);
+    // For all that these two folders show, the third node has acknowledged the send, and is then put back.
+    let folders = [deposed, others[0]].map(|node| cluster.folder(node));
+    let said = backups::back_up(&history.archive, &folders).await.ok();
+    let name = said.split_whitespace().nth(1).unwrap();
+    others.into_iter().for_each(|node| cluster.start_node(node).unwrap());
+    others.into_iter().for_each(|node| cluster.vouch(node));
+    cluster.client().await.send("other", "without the deposed leader").await.unwrap();
+    cluster.start_node(deposed).unwrap();
+    history.run("channel delete gone --force").await.ok();
+    history.run("cluster erase --archive archive").await.failed(1, name);
+    history.restore(&format!("--backup {name}")).await;
+    assert_eq!(history.channels().await, ["kept", "new"]);
 }

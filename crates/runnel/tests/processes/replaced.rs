@@ -393,27 +393,3 @@ async fn a_client_that_is_given_an_id_speaks_to_no_other_cluster_and_passes_over
     let mut send = runnel(&format!("send chat hello --servers {address}"));
     run(send.env("RUNNEL_CLUSTER", format!("{id:016x}"))).await.failed(REFUSED, "belongs to another cluster");
 }
-
-#[tokio::test(flavor = "multi_thread")]
-async fn the_later_of_two_restores_from_different_archives_replaces_the_earlier() {
-    let (mut cluster, ..) = set(3, 2).await;
-    let (first, second) = (stop_and_back_up(&mut cluster, "first").await, cluster.root().join("second"));
-    back_up(&second, &cluster.folders()).await.ok();
-    restore_only(&mut cluster, &first, "", &[A, B, C]).await;
-    cluster.until_whole();
-    until_known_to_have_started(&cluster, &[C]).await;
-    cluster.kill_all();
-    restore_only(&mut cluster, &second, "", &[A, B]).await;
-    vouch_for_waiting(&cluster, &[A, B]).await;
-    until_known_to_have_started(&cluster, &[A, B]).await;
-    cluster.start_node(C).unwrap();
-    until_superseded(&mut cluster, &[C]).await;
-    cluster.client().await.send("chat", "hello").await.unwrap();
-}
-
-async fn until_known_to_have_started(cluster: &Cluster, nodes: &[NodeId]) {
-    for &node in nodes {
-        let knows = async || client_of(cluster, node).ready().await.is_ok_and(|it| it.started_at != 0);
-        until("the node knows that its cluster has started", knows).await;
-    }
-}

@@ -11,7 +11,7 @@ use rustix::process::Signal;
 use crate::clocks::libfaketime;
 use crate::harness::backups::restore_node;
 use crate::harness::history::History;
-use crate::harness::lying_store::{Lie, LyingStore};
+use crate::harness::lying_store::{ARCHIVE, Lie, LyingStore};
 use crate::harness::program::{Running, run, runnel};
 use crate::harness::*;
 use crate::lineages::{salvage_from_the_first, three_nodes};
@@ -257,4 +257,12 @@ async fn a_restore_whose_claim_was_torn_can_be_run_again() {
     fs::create_dir_all(&unfinished).unwrap();
     fs::write(unfinished.join(".claim"), [0; 32]).unwrap();
     history.run("restore --as-copy --from archive --data data").await.ok();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_bucket_without_tls_needs_none_of_the_system_s_authorities() {
+    let (history, store) = (History::begin(), LyingStore::start().await);
+    let empty = tempfile::tempdir().unwrap();
+    let mut backup = runnel(&format!("backup --to {ARCHIVE} --servers {}", history.cluster.servers()));
+    run(store.introduce_to(&mut backup).env("SSL_CERT_DIR", empty.path())).await.ok();
 }

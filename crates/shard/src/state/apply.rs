@@ -257,9 +257,6 @@ impl State {
         if time > self.summary.time {
             self.summary.time = time;
             self.summary.note_landmark(entry.header.term, entry.header.index);
-            if let Some(cluster) = &mut self.summary.cluster {
-                control::date_start(cluster, time);
-            }
         }
         if self.summary.is_newly_restored && time != 0 {
             self.number_by_own_time();

@@ -7,7 +7,7 @@ from typing import ClassVar as _ClassVar, Iterable as _Iterable, Mapping as _Map
 DESCRIPTOR: _descriptor.FileDescriptor
 
 class Cluster(_message.Message):
-    __slots__ = ("id", "version", "members", "shards", "topics", "last_id", "last_node", "heal_after", "topics_version", "epoch", "replaced_ids", "planned_at", "started_at", "replaced_epochs", "surviving_disks", "erase_within", "erase_before", "backed_up_at", "drained_zones", "shard_places", "splits_by_order_only", "founders", "bucket", "cold_after", "diffs_from", "removals", "topic_index", "has_earlier_topics")
+    __slots__ = ("id", "version", "members", "shards", "topics", "last_id", "last_node", "heal_after", "topics_version", "epoch", "replaced_ids", "replaced_epochs", "surviving_disks", "erase_within", "erase_before", "backed_up_at", "drained_zones", "shard_places", "splits_by_order_only", "founders", "bucket", "cold_after", "diffs_from", "removals", "topic_index", "has_earlier_topics")
     ID_FIELD_NUMBER: _ClassVar[int]
     VERSION_FIELD_NUMBER: _ClassVar[int]
     MEMBERS_FIELD_NUMBER: _ClassVar[int]
@@ -19,8 +19,6 @@ class Cluster(_message.Message):
     TOPICS_VERSION_FIELD_NUMBER: _ClassVar[int]
     EPOCH_FIELD_NUMBER: _ClassVar[int]
     REPLACED_IDS_FIELD_NUMBER: _ClassVar[int]
-    PLANNED_AT_FIELD_NUMBER: _ClassVar[int]
-    STARTED_AT_FIELD_NUMBER: _ClassVar[int]
     REPLACED_EPOCHS_FIELD_NUMBER: _ClassVar[int]
     SURVIVING_DISKS_FIELD_NUMBER: _ClassVar[int]
     ERASE_WITHIN_FIELD_NUMBER: _ClassVar[int]
@@ -47,8 +45,6 @@ class Cluster(_message.Message):
     topics_version: int
     epoch: int
     replaced_ids: _containers.RepeatedScalarFieldContainer[int]
-    planned_at: int
-    started_at: int
     replaced_epochs: _containers.RepeatedScalarFieldContainer[int]
     surviving_disks: _containers.RepeatedScalarFieldContainer[int]
     erase_within: int
@@ -64,7 +60,7 @@ class Cluster(_message.Message):
     removals: _containers.RepeatedCompositeFieldContainer[Removal]
     topic_index: TopicIndex
     has_earlier_topics: bool
-    def __init__(self, id: _Optional[int] = ..., version: _Optional[int] = ..., members: _Optional[_Iterable[_Union[Member, _Mapping]]] = ..., shards: _Optional[_Iterable[_Union[Shard, _Mapping]]] = ..., topics: _Optional[_Iterable[_Union[Topic, _Mapping]]] = ..., last_id: _Optional[int] = ..., last_node: _Optional[int] = ..., heal_after: _Optional[int] = ..., topics_version: _Optional[int] = ..., epoch: _Optional[int] = ..., replaced_ids: _Optional[_Iterable[int]] = ..., planned_at: _Optional[int] = ..., started_at: _Optional[int] = ..., replaced_epochs: _Optional[_Iterable[int]] = ..., surviving_disks: _Optional[_Iterable[int]] = ..., erase_within: _Optional[int] = ..., erase_before: _Optional[int] = ..., backed_up_at: _Optional[int] = ..., drained_zones: _Optional[_Iterable[str]] = ..., shard_places: _Optional[_Iterable[int]] = ..., splits_by_order_only: bool = ..., founders: _Optional[int] = ..., bucket: _Optional[str] = ..., cold_after: _Optional[int] = ..., diffs_from: _Optional[int] = ..., removals: _Optional[_Iterable[_Union[Removal, _Mapping]]] = ..., topic_index: _Optional[_Union[TopicIndex, _Mapping]] = ..., has_earlier_topics: bool = ...) -> None: ...
+    def __init__(self, id: _Optional[int] = ..., version: _Optional[int] = ..., members: _Optional[_Iterable[_Union[Member, _Mapping]]] = ..., shards: _Optional[_Iterable[_Union[Shard, _Mapping]]] = ..., topics: _Optional[_Iterable[_Union[Topic, _Mapping]]] = ..., last_id: _Optional[int] = ..., last_node: _Optional[int] = ..., heal_after: _Optional[int] = ..., topics_version: _Optional[int] = ..., epoch: _Optional[int] = ..., replaced_ids: _Optional[_Iterable[int]] = ..., replaced_epochs: _Optional[_Iterable[int]] = ..., surviving_disks: _Optional[_Iterable[int]] = ..., erase_within: _Optional[int] = ..., erase_before: _Optional[int] = ..., backed_up_at: _Optional[int] = ..., drained_zones: _Optional[_Iterable[str]] = ..., shard_places: _Optional[_Iterable[int]] = ..., splits_by_order_only: bool = ..., founders: _Optional[int] = ..., bucket: _Optional[str] = ..., cold_after: _Optional[int] = ..., diffs_from: _Optional[int] = ..., removals: _Optional[_Iterable[_Union[Removal, _Mapping]]] = ..., topic_index: _Optional[_Union[TopicIndex, _Mapping]] = ..., has_earlier_topics: bool = ...) -> None: ...
 
 class Removal(_message.Message):
     __slots__ = ("version", "member", "topic", "process", "time")

@@ -1,0 +1,14 @@
+# A backup's last channels passed for deleted
+
+**How it showed.** An independent test of the fix of [2700](2700-dropped-entries-passed-for-a-loss.md) found it, with `a-snapshot-s-last-channels-pass-for-deleted`. Two of three folders were backed up just after a send, and all were then put back. A restore of that backup lacked the acknowledged channel.
+
+**Cause.** 2700 took the entries after the last that was certainly committed for unacknowledged. That index is only a lower bound.
+
+**Fix.** A log that lacks some of those entries begins a branch again, as any divergence does. Its fork reaches the last life and the time of the committed state, which a backup of folders now records. So a channel that those entries made or used counts as lost, and any other as deleted.
+If a majority's folders show that they lack the entries, the fork has the backup's own time. Those sends were never acknowledged, and keep no deleted channel.
+
+An upper bound alone lost. With two folders of three it is the log's end, so a clean stop would bring deleted channels back as in 2158. And an entry that one node has can still be acknowledged after the snapshots.
+
+**Cost.** If such an entry was merely dropped, a restore still has its channel, and `cluster erase` names the backup. The archive is the same in both histories, and keeping is the side that loses nothing.
+
+**Test.** `lineages::the_loss_of_a_backup_s_last_entries_is_not_taken_for_a_deletion`, and the case.
