@@ -1,4 +1,4 @@
-# SIGTERM counted against a worker's jobs
+# Open: SIGTERM counts against a worker's jobs
 
 **Found by** an independent test of [2327](2327-a-death-parked-a-job-that-had-not-caused-it.md): `a-rolling-restart-parks-jobs-of-a-quiet-pool`.
 
@@ -18,4 +18,4 @@ Python lets only the main thread set a handler. Nothing can announce SIGKILL.
 Python's handler now acts only while it is the installed one. A handler that counts on that call to end the process must end it itself.
 
 **Why it was undone, with its tests.** The same test found that closing the client wakes the application: `run` and `serve` return normally, and a batch's success path runs before the process dies (`sigterm-passes-for-a-batch-s-end`).
-That is worse than a parking, which loses nothing. [3250](3250-a-silent-close-at-sigterm.md) brings the fix back without that.
+That is worse than a parking, which loses nothing. [3250](3250-a-silent-close-at-sigterm.md) tried it without that, and was undone too.

@@ -1,12 +1,17 @@
-# A silent close at SIGTERM
+# A silent close at SIGTERM was undone too
 
-**Found by** an independent test of pools: `a-rolling-restart-parks-jobs-of-a-quiet-pool`. [2751](2751-sigterm-counted-against-jobs.md) has the cause, and a fix that was undone because the application saw its pool end.
+**The bug** is `a-rolling-restart-parks-jobs-of-a-quiet-pool`, and is still open. [2751](2751-sigterm-counted-against-jobs.md) has the cause, and a first fix that was undone because the application saw its pool end.
 
-**Fix.** That fix is back, with one more rule: from the signal on, nothing that the core says reaches the application. The driver handles only what keeps the sockets going, so no `run` returns, no call fails and no handler is cancelled.
-The events that pass are listed, and not those that are dropped, so a new kind of event is silent too.
+**The second fix** (c2bb2acf) was the first with one more rule: from the signal on, nothing that the core said reached the application. The case passed, and so did those of the first fix's bugs.
 
-**Cost.** That of 2751. A message that makes something send its worker a SIGTERM, as a watchdog of memory may, now counts no attempt, as in any worker that closes its client then.
+**Why it was undone.** An independent test found these, none of which shows without it:
 
-**Still open** in Go and Rust, for the reasons in 2751. In Rust, a handler that the library installed would also have to be safe inside a signal, and tokio's would call it too.
+| Case | What went wrong |
+|---|---|
+| `a-group-s-sigterm-commits-a-cut-job` | systemd signals a worker and its children together. The worker lived long enough to take its child's death for the job's result, and committed the message or stored half a step, in up to 6 of 6 tries. |
+| `a-chained-handler-no-longer-ends-its-worker` | A handler that does what the earlier one would have done never ended the process. |
+| `a-forked-child-survives-terminate` | Python drops a signal that comes just after a fork, once it has a handler. |
+| `sigterm-s-handler-displaces-the-application-s` | Code that sets a handler only if there is none no longer did. |
 
-**Tests.** The case, `test_sigterm_ends_a_worker_and_costs_no_attempt`, "SIGTERM costs no attempt" in TypeScript, and `sigterm-passes-for-a-batch-s-end`, which the first version failed.
+The first is a loss, and no handler can avoid it. Node.js runs a signal's listeners after other I/O and never inside synchronous code, and in any language the application goes on for a moment, with effects outside Runnel.
+So a library must leave SIGTERM to end the process. What is left to try is a witness outside it, such as a parent process that reports how its child has ended.

@@ -10,6 +10,8 @@
 
 Renaming only the ids that occur twice would miss the calls that the model has yet to make. AG-UI's ids stay, since an agent may know them from its own checkpoints.
 
+An independent test of that fix found that an image which the model had refused then failed every later turn. So only a completed turn's content stays, and none with a link or a file's id, which may expire (`test_an_image_that_a_model_may_refuse_becomes_text`).
+
 **Cost.** A provider's cache of prompts misses an answer's calls once, in the next turn.
 
 **Tests.** `test_the_history_gives_no_unanswered_call_a_namesake_s_result`, `test_a_later_turn_has_each_image_of_calls_with_one_id` and `test_a_tool_s_image_stays_one_in_the_history`.

@@ -815,7 +815,7 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [2512](2512-three-caveats-of-clients-read-again.md) Three caveats of clients were read again.
 - [2513](2513-a-late-suspension-and-a-weak-plant.md) A suspension is late in a drawn seed, and the audit missed a plant.
 - [3000](3000-the-audit-saw-no-channel-exist.md) The audit saw no channel exist.
-- [3250](3250-a-silent-close-at-sigterm.md) Python and TypeScript workers close their clients at SIGTERM, unseen by the application.
+- [3250](3250-a-silent-close-at-sigterm.md) A silent close at SIGTERM lost jobs, and was undone.
 - [3251](3251-a-late-reply-reached-the-next-conversation.md) A late reply or stop reached the name's next conversation.
 - [3252](3252-a-skipped-run-is-noticed-by-its-lookups.md) A run that is skipped for a stored step or a reply no longer gives its answer away.
 - [3253](3253-a-retry-mixed-two-answers.md) An AG-UI retry mixed two large answers.

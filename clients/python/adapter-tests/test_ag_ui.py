@@ -680,16 +680,16 @@ async def test_a_tool_s_image_stays_one_in_the_history() -> None:
         given.extend(it.model_dump(mode="json")["content"] for it in input.messages if it.role == "tool")
         yield core.RunFinishedEvent(thread_id="c", run_id="r")
 
+    def turn_with(status: str, result: Any) -> Any:
+        parts = [_parts.tool_call("1", "look", "{}"), _parts.tool_result("1", result)]
+        return {"id": "a", "content": "Look", "status": status, "parts": parts}
+
     given: list[Any] = []
-    parts: list[Part] = []
-    for id, result in {
-        "1": [{"type": "image", "source": {"type": "url", "value": "a.png"}}],
-        "2": [7],
-    }.items():
-        parts += [_parts.tool_call(id, "look", "{}"), _parts.tool_result(id, result)]
-    history: Any = [{"id": "a", "content": "Look", "parts": parts}]
+    image = [{"type": "image", "source": {"type": "data", "value": "AAAA", "mimeType": "image/png"}}]
+    link = [{"type": "image", "source": {"type": "url", "value": "a.png"}}]
+    history = [*(turn_with("completed", it) for it in (image, link, [7])), turn_with("failed", image)]
     assert [it async for it in ag_ui.run(agent, Turn("c", "b", "And?", {}, history, 1, ""))] == []
-    assert (given[0][0]["type"], given[1]) == ("image", "[7]")
+    assert given[0][0]["type"] == "image" and given[1:] == [*map(json.dumps, (link, [7], image))]
 
 
 async def test_a_wait_after_a_run_lets_a_step_beside_it_end(turns: Turns) -> None:

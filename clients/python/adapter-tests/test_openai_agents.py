@@ -24,7 +24,7 @@ from model_server import HANG, StandIn, call
 from openai import AsyncOpenAI
 
 import runnel
-from runnel.adapters.openai_agents import run
+from runnel.adapters.openai_agents import input_of, run
 from runnel.testing import LocalCluster
 from runnel.turns import Turn, Turns
 
@@ -395,3 +395,30 @@ async def test_a_deploy_that_drops_a_used_tool_fails_no_turn(turns: Turns, model
         await turns.send("c", "Refund it")
         await decide(turns, 7, True)
         await latest(turns, status="completed", text="Done.")
+
+
+@pytest.mark.parametrize(("status", "url"), [("failed", "data:,A"), ("completed", "https://a.example/a.png")])
+def test_an_image_that_a_model_may_refuse_becomes_text(status: str, url: str) -> None:
+    parts = [
+        {"type": "tool_call", "id": "1", "name": "look", "arguments": {}},
+        {"type": "tool_result", "id": "1", "result": [{"type": "input_image", "image_url": url}]},
+    ]
+    history: Any = [{"id": "a", "content": "Look", "status": status, "parts": parts}]
+    assert isinstance(input_of(Turn("c", "b", "And?", {}, history, 1, ""))[2]["output"], str)
+
+
+@pytest.mark.parametrize(("later", "status"), [("writer", "completed"), ("sender", "failed")])
+async def test_only_another_agent_needs_a_name_after_a_look_at_the_replies(
+    later: str, status: str, turns: Turns, model: StandIn
+) -> None:
+    async def answer(turn: Turn) -> AsyncIterator[Any]:
+        async for part in run(Agent(later if "send" in turn.replies else "writer"), turn):
+            yield part
+        await turn.wait("send")
+
+    model.script = [["Dear Ada."]]
+    async with answering(turns, answer):
+        id = await turns.send("c", "Write")
+        await latest(turns, status="waiting")
+        await turns.reply("c", id, True)
+        await latest(turns, status=status, text="Dear Ada.")

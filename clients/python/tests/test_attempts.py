@@ -34,37 +34,6 @@ async def main():
 asyncio.run(main())
 """
 
-# This worker prints a line when it has begun a job that never ends, and another if it sees that job end.
-BUSY = """
-import asyncio, sys, time, runnel, runnel.blocking, runnel.turns
-
-async def handle(_):
-    print(flush=True)
-    try:
-        await asyncio.sleep(3600)
-    finally:
-        print("ended", flush=True)
-
-async def answer(turn):
-    yield await handle(turn)
-
-async def main():
-    async with runnel.Client(timeout=60) as client:
-        if style == "pool":
-            await client.join(topic=topic).run(handle)
-        else:
-            await (await runnel.turns.Turns.open(client, topic)).serve(answer, deadline=600)
-        print("returned", flush=True)
-
-topic, style = sys.argv[1:]
-runnel._sigterm.CLOSE_SECONDS = 20
-if style == "blocking":
-    with runnel.blocking.Client(timeout=60) as client:
-        client.join(topic=topic).run(lambda _: print(flush=True) or time.sleep(3600))
-else:
-    asyncio.run(main())
-"""
-
 
 @pytest.fixture
 async def topic(client: runnel.Client) -> str:
@@ -462,26 +431,6 @@ async def test_a_handler_that_raises_after_it_has_detached_fails_no_message_of_t
     pool = client.join(topic=topic, concurrency=1)
     await pool.run(handle)
     assert (await client.inspect("c", topic=topic)).groups["default"].paused.attempts == 0
-
-
-@pytest.mark.parametrize("style", ["pool", "blocking", "turns"])
-async def test_sigterm_ends_a_worker_and_costs_no_attempt(
-    style: str, cluster: Cluster, client: runnel.Client
-) -> None:
-    topic = f"attempts-{uuid.uuid4().hex}"
-    await (await Turns.open(client, topic)).send("c", "hello")
-    worker = await asyncio.create_subprocess_exec(
-        sys.executable, "-c", BUSY, topic, style, env=cluster.environment(), stdout=subprocess.PIPE
-    )
-    try:
-        assert worker.stdout is not None
-        assert await asyncio.wait_for(worker.stdout.readline(), PATIENCE)
-    finally:
-        worker.terminate()
-    output, _ = await asyncio.wait_for(worker.communicate(), PATIENCE)
-    assert (worker.returncode, output) == (-signal.SIGTERM, b"")
-    async with client.join(topic=topic) as pool, await asyncio.wait_for(anext(pool), PATIENCE) as loan:
-        assert loan.attempt == 1
 
 
 async def test_an_outage_that_a_handler_passes_on_is_no_attempt(client: runnel.Client, topic: str) -> None:

@@ -25,8 +25,6 @@ export abstract class Driver {
   /** Follow each command with `flushSoon` or `exchange`. */
   readonly commands = new Commands();
   isClosed = false;
-  /** If set, it takes the core's events in this driver's place. */
-  diversion: Events | undefined;
   /** Whether every command goes to the core at once. */
   protected isUnbatched = false;
   readonly #dialer: Dialer;
@@ -61,7 +59,7 @@ export abstract class Driver {
     const commands = this.commands.finish();
     if (!this.#core) return this.onCrash();
     try {
-      dispatch(this.#core.exchange(clock(), commands), this.diversion ?? this.events);
+      dispatch(this.#core.exchange(clock(), commands), this.events);
     } catch (cause) {
       // Events have been lost, so going on could skip a message.
       this.#core = undefined;

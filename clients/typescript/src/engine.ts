@@ -14,7 +14,6 @@ import type { History } from "./history.js";
 import type { Holding } from "./holding.js";
 import * as limits from "./limits.js";
 import type { Member } from "./member.js";
-import { closeAtSigterm } from "./sigterm.js";
 import { appendedFrom } from "./streams.js";
 import { type Location, Message, Position, type Stats, channelFrom } from "./values.js";
 import * as wire from "./wire/runnel.js";
@@ -158,10 +157,6 @@ export class Engine extends Driver implements Events {
     this.commands.close();
     this.exchange();
     return this.#closed;
-  }
-
-  closeAtSigterm(): void {
-    closeAtSigterm(this, this.#closed);
   }
 
   abort(): void {

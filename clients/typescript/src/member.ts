@@ -22,7 +22,6 @@ export class Member {
     this.#engine = engine;
     this.#id = ++engine.lastMember;
     this.#subject = subject;
-    engine.closeAtSigterm();
     engine.members.set(this.#id, this);
     engine.commands.join(this.#id, subject.topic, subject.group, prefix, room, deadline, turn, keepsAlive);
     engine.exchange();

@@ -305,28 +305,6 @@ test("a server that wakes to a new leader ends no parking", async () => {
   }
 });
 
-for (const hasListener of [false, true]) {
-  test(`SIGTERM costs no attempt ${hasListener ? "with" : "without"} a listener of the application's`, async () => {
-    const topic = `attempts-${randomUUID()}`;
-    await client.admin.createTopic(topic);
-    await client.send("c", "hello", { topic });
-    const script = `
-      import { connect } from "${new URL("../dist/index.js", import.meta.url)}";
-      const client = await connect(undefined, { timeout: 60000 });
-      if (${hasListener}) process.once("SIGTERM", () => client.send("${topic}", "bye").then(() => client.close()));
-      for await (const loan of client.join({ topic: "${topic}" })) console.log(loan.channel);
-      if (!${hasListener}) process.exit(0);`;
-    const env = { ...process.env, RUNNEL_SERVERS: cluster.servers.join() };
-    const worker = spawn(process.execPath, ["--input-type=module", "-e", script], { env });
-    await once(worker.stdout, "data");
-    worker.kill("SIGTERM");
-    deepEqual(await once(worker, "exit"), hasListener ? [0, null] : [null, "SIGTERM"]);
-    await using pool = client.join({ topic });
-    await using loan = (await pool.loans().next()).value!;
-    equal(loan.attempt, 1);
-  });
-}
-
 test("an outage that a handler passes on is no attempt", async () => {
   const topic = `attempts-${randomUUID()}`;
   await client.admin.createTopic(topic, { backoff: 50 });

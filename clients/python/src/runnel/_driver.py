@@ -35,8 +35,6 @@ class Driver(records.Events):
         self.is_unbatched = False
         # Commands for the next exchange. Any thread may append to it, even from the garbage collector.
         self.notices: deque[bytes] = deque()
-        # If set, it takes the core's events in this driver's place.
-        self.diversion: records.Events | None = None
         self._dialer = dialer
         # None once it has failed.
         self._core: Core | None = Core()
@@ -77,8 +75,7 @@ class Driver(records.Events):
             return self.on_crash(False)
         try:
             batch, self._batch = self._batch, bytearray()
-            events = self._core.exchange(monotonic(), b"".join((batch, command)))
-            records.dispatch(events, self.diversion or self)
+            records.dispatch(self._core.exchange(monotonic(), b"".join((batch, command))), self)
         except BaseException as error:
             # Events have been lost, so going on could skip a message.
             self._core = None

@@ -8,7 +8,6 @@ from . import _records as records
 from ._engine import Engine
 from ._errors import Error
 from ._holding import Holding
-from ._sigterm import close_at_sigterm
 from ._values import Held
 from .wire import runnel_pb2 as pb
 from .wire.codes import Code
@@ -26,7 +25,6 @@ class Member:
         # The core's answer to a `TakeLoan`, during that exchange.
         self._lent: Holding | None = None
         engine.abort_if_forked()
-        close_at_sigterm(engine)
         engine.members[self._id] = self
         prefix, keeps_alive = wire.join.prefix, wire.join.keeps_alive
         engine.exchange(

@@ -21,7 +21,6 @@ import runnel
 from ._engine import Engine
 from ._errors import EndOfChannel, Error, Refused, Unknown
 from ._paging import Paged
-from ._sigterm import catch_sigterm
 from ._spawning import handler_threads, is_exiting, reporting_to_loop, start_loop_thread
 from ._threads import Errand, is_on
 from .wire.codes import Code
@@ -315,11 +314,6 @@ class Loan(Hold):
 
 class Pool(_Wrapper[runnel.Pool]):
     """A membership of a pool. Iterate over it for loans, or `run` a handler. `with` closes it."""
-
-    def __init__(self, inner: runnel.Pool) -> None:
-        super().__init__(inner)
-        # The loop's thread has joined the pool, and may not set a signal's handler.
-        catch_sigterm()
 
     def run(self, handler: Callable[[Loan], object]) -> None:
         """Calls the handler with each loan, in a thread of its own, until the pool is closed.

@@ -299,7 +299,6 @@ export class Turns<Content = unknown> {
         .then(() => onError(error, conversation))
         .catch(console.error);
     let call = 0;
-    engine.closeAtSigterm();
     const serving = link.ask("serve", settings, (id) =>
       engine.servers.set((call = id), { begin, onProblem }),
     );

@@ -47,7 +47,10 @@ async def run(
     async with Run(turn, "run", name) as own:
         earlier: list[dict[str, Any]] = []
         for each in turn.history:
-            earlier += _messages_of(each["id"], each["content"], _parts.for_model(each["parts"]))
+            is_completed = each["status"] == "completed"
+            earlier += _messages_of(
+                each["id"], each["content"], _parts.for_model(each["parts"]), is_completed
+            )
         parts: list[Part] = []
         resume: list[dict[str, Any]] = []
         for number in itertools.count(1):
@@ -59,7 +62,7 @@ async def run(
                 request = {
                     "threadId": turn.conversation,
                     "runId": turn.key(name),
-                    "messages": earlier + _messages_of(turn.id, turn.content, parts),
+                    "messages": earlier + _messages_of(turn.id, turn.content, parts, True),
                     "tools": [],
                     "context": [],
                     "resume": resume or None,
@@ -119,12 +122,13 @@ async def _resolve(own: Run, name: str, interrupt: dict[str, Any], timeout: Dura
     return {"interruptId": interrupt["id"], "status": status, "payload": reply}
 
 
-def _messages_of(id: str, content: Any, parts: list[Part]) -> list[dict[str, Any]]:
+def _messages_of(id: str, content: Any, parts: list[Part], is_accepted: bool) -> list[dict[str, Any]]:
+    """`is_accepted` says that no model has refused those parts."""
     messages: list[dict[str, Any]] = [{"id": id, "role": "user", "content": _parts.as_text(content)}]
     for index, part in enumerate(parts):
         kind, own_id = _parts.kind_of(part), f"{id}-{index}"
         if kind == "tool_result":
-            messages.append(_tool_message(own_id, part))
+            messages.append(_tool_message(own_id, part, is_accepted))
         elif kind in ("text", "tool_call"):
             # Calls that were made together must be in one message, which their results follow.
             if messages[-1]["role"] != "assistant":
@@ -137,14 +141,16 @@ def _messages_of(id: str, content: Any, parts: list[Part]) -> list[dict[str, Any
     return messages
 
 
-def _tool_message(id: str, part: Part) -> dict[str, Any]:
-    """A result that is a list of AG-UI's own content, such as images, stays one. Any other becomes text."""
+def _tool_message(id: str, part: Part, is_accepted: bool) -> dict[str, Any]:
+    """A result that is a list of AG-UI's own content, such as images, stays one, unless it has links."""
     text = _parts.as_text(part["result"])
     message: dict[str, Any] = {"id": id, "role": "tool", "toolCallId": part["id"], "content": text}
-    if isinstance(part["result"], list) and part["result"]:
+    if is_accepted and isinstance(part["result"], list) and part["result"]:
         with contextlib.suppress(ValidationError):
             ToolMessage.model_validate(with_content := message | {"content": json.loads(text)})
-            return with_content
+            # A link may expire, and a model would then refuse every later turn.
+            if all(it["type"] == "text" or it["source"]["type"] == "data" for it in part["result"]):
+                return with_content
     return message
 
 

@@ -22,16 +22,18 @@ from ..turns._lookups import lookups_in
 AFTER = "after_waits"
 # In the step that says that a run has ended: what the handler had looked for in vain before the run.
 LACKED_STEPS, LACKED_REPLIES = "lacked_steps", "lacked_replies"
+REQUEST = "request"
 
 
 class Run:
     """One call of an adapter's `run`. Its numbered steps are named for `kind`, and hold objects.
 
-    It retries a run that has raised if it has that one's name.
+    It retries a run that has raised if it has that one's name. `request` is a digest of the agent and
+    its input, if the adapter can tell agents apart.
     """
 
-    def __init__(self, turn: Turn, kind: str, name: str | None) -> None:
-        self._turn, self._kind, self._name = turn, kind, name
+    def __init__(self, turn: Turn, kind: str, name: str | None, request: str | None = None) -> None:
+        self._turn, self._kind, self._name, self._request = turn, kind, name, request
         self._scope = turn._enclosing_names()
         # A step that is tried again has the same name, but another of these.
         self._scope_ends = [turn._begun[step] for step in self._scope]
@@ -119,7 +121,7 @@ class Run:
     async def _store_end(self) -> None:
         turn, name = self._turn, f"{self._kind}-{self.prefix}ended"
         if self._number and self.step_name(1) in turn._steps and name not in turn._begun:
-            await turn.step(name, lambda: self._lacked)
+            await turn.step(name, lambda: {**self._lacked, REQUEST: self._request})
 
     def _siblings(self) -> list[Run]:
         return [run for run in self._turn._runs if run._scope == self._scope]
@@ -164,8 +166,10 @@ class Run:
                 self._needs_name |= end is not None and self._may_have_skipped(end)
                 return prefix
 
-    def _may_have_skipped(self, end: dict[str, list[str]]) -> bool:
+    def _may_have_skipped(self, end: dict[str, Any]) -> bool:
         """Whether the handler has since found something that it lacked before the run with this end."""
+        if self._request is not None and self._request == end.get(REQUEST):
+            return False
         sources = {LACKED_STEPS: self._turn.steps, LACKED_REPLIES: self._turn.replies}
         return any(lookups_in(sources[kind]).get(name) for kind in sources for name in end.get(kind, []))
 

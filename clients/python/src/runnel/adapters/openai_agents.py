@@ -59,7 +59,6 @@ __all__ = ["input_of", "run"]
 
 _TEXT_DELTAS = ("response.output_text.delta", "response.refusal.delta")
 _REASONING_DELTAS = ("response.reasoning_summary_text.delta", "response.reasoning_text.delta")
-_CONTENT_TYPES = ("input_text", "input_image", "input_file")
 _LOCAL_TOOLS = (ApplyPatchTool, ComputerTool, CustomTool, LocalShellTool)
 # A tool is one step, with whatever models it calls.
 _is_in_tool = contextvars.ContextVar("is_in_tool", default=False)
@@ -76,29 +75,38 @@ def input_of(turn: Turn) -> list[TResponseInputItem]:
             id = digest(f"{earlier['id']}/{pair[0]}")[:9]
             for index in pair:
                 parts[index] = {**parts[index], "id": id}
-        items += map(_item_of, parts)
+        items += (_item_of(part, earlier["status"] == "completed") for part in parts)
     return [*items, {"role": "user", "content": _parts.as_text(turn.content)}]
 
 
-def _item_of(part: Part) -> dict[str, Any]:
+def _item_of(part: Part, is_completed: bool) -> dict[str, Any]:
     if part["type"] == "text":
         return {"role": "assistant", "content": _parts.as_text(part["text"])}
     if part["type"] == "tool_result":
         return {
             "type": "function_call_output",
             "call_id": part["id"],
-            "output": _output_of(part["result"]),
+            "output": _output_of(part["result"], is_completed),
         }
     arguments = _parts.as_text(part["arguments"])
     return {"type": "function_call", "call_id": part["id"], "name": part["name"], "arguments": arguments}
 
 
-def _output_of(result: Any) -> Any:
-    """A tool's images and files stay what they are."""
+def _output_of(result: Any, is_completed: bool) -> Any:
+    """A tool's images and files stay what they are, unless a model might refuse them in every later turn."""
     text = _parts.as_text(result)
-    items = result if isinstance(result, list) else []
-    is_content = items and all(isinstance(it, dict) and it.get("type") in _CONTENT_TYPES for it in items)
+    is_content = is_completed and isinstance(result, list) and result and all(map(_is_inline_content, result))
     return decode(text) if is_content else text
+
+
+def _is_inline_content(item: Any) -> bool:
+    """A link or a file's id may expire."""
+    match item:
+        case {"type": "input_text", "text": str()} | {"type": "input_file", "file_data": str()}:
+            return True
+        case {"type": "input_image", "image_url": str(url)}:
+            return url.startswith("data:")
+    return False
 
 
 async def run(
@@ -126,7 +134,9 @@ async def run(
     """
     start: Any = input_of(turn) if input is None else input
     context = turn if context is None else context
-    async with Run(turn, "model", name) as own:
+    instructions = agent.instructions if isinstance(agent.instructions, str) else None
+    request = digest(repr([agent.name, instructions, input]))
+    async with Run(turn, "model", name, request) as own:
         steps = _Steps(turn, own)
         agent, config = steps.agent(agent), steps.config(run_config or RunConfig())
         results = EarlyResults(hooks)
@@ -144,11 +154,11 @@ async def run(
                 return
             # The state has the context.
             start, context = result.to_state(), None
-            for request in result.interruptions:
-                if await steps.is_approved(request, approval_timeout):
-                    start.approve(request)
+            for asked in result.interruptions:
+                if await steps.is_approved(asked, approval_timeout):
+                    start.approve(asked)
                 else:
-                    start.reject(request)
+                    start.reject(asked)
 
 
 def _chunk_of(event: StreamEvent) -> str | Part | None:

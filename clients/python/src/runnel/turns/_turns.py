@@ -18,7 +18,6 @@ from .. import _records as records
 from .._client import Client
 from .._errors import Error, Refused
 from .._pool import loan_deadline
-from .._sigterm import close_at_sigterm
 from ..wire.codes import Code
 from . import _tracing as tracing
 from ._attempt import Attempt, Handler
@@ -254,7 +253,6 @@ class Turns:
             await (stop or asyncio.Event()).wait()
             engine.queue(records.drain(call, drain_seconds))
 
-        close_at_sigterm(engine)
         serving = link.ask(
             "serve",
             concurrency=limits.integer("concurrency", concurrency, 1, limits.MAX_UINT32),

@@ -21,7 +21,6 @@ from fastapi.routing import APIRoute
 from .._client import Client
 from .._errors import Error
 from .._limits import MAX_MESSAGE_BYTES, Duration
-from .._sigterm import is_own_handler
 from ..wire.codes import Code
 from ._access import Access
 from ._access import Authorize as Authorize
@@ -232,8 +231,7 @@ def router(
 def _set_by_sigterm(stop: asyncio.Event) -> Iterator[None]:
     """A web server ends the lifespan only after its connections, and no turn may begin meanwhile."""
     servers_handler, loop = signal.getsignal(signal.SIGTERM), asyncio.get_running_loop()
-    is_main = threading.current_thread() is threading.main_thread()
-    if not callable(servers_handler) or is_own_handler(servers_handler) or not is_main:
+    if not callable(servers_handler) or threading.current_thread() is not threading.main_thread():
         yield
         return
 
