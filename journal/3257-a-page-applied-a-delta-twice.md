@@ -8,6 +8,8 @@
 
 **Fix.** A run that takes its answer back restores the state with which the client began it. A run that resumes first reads the waiting turn, and leaves out the changes that its client has had with the interrupt.
 
+An independent test of that found that a repeated resume missed the state of the turn's next wait. Changes are now left out only for the wait that the run answers (`test_a_repeated_resume_gets_the_state_of_the_next_wait`).
+
 **Cost.** One more read for each resume. A takeover undoes what the page itself has changed in its state during that run.
 
 **Still open** is a page that attaches again, or repeats a resume. Its input has its state, but not how many of the answer's changes are in it. Its messages say that only up to the last of them.

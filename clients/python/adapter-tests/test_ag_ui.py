@@ -784,3 +784,20 @@ async def test_a_wait_repeats_no_run_that_needs_a_name(
         turn = await approve_all(turns)
     assert (turn["status"], turn["text"]) == ("completed" if all(names) else "failed", "12")
     assert all(names) or "give each a `name`" in caplog.text
+
+
+async def test_a_repeated_resume_gets_the_state_of_the_next_wait(turns: Turns, page: FrontEnd) -> None:
+    async def answer(turn: Turn) -> AsyncIterator[Part]:
+        for amount in (10, 9000):
+            yield {"type": "ag_ui", "event": {"type": "STATE_SNAPSHOT", "snapshot": {"pay": amount}}}
+            await turn.wait(str(amount))
+
+    async with answering(turns, answer):
+        page.start(message="Pay")
+        [interrupt] = (await page.gets("RUN_FINISHED"))["outcome"]["interrupts"]
+        await page.gets("result")
+        # The page's first resume has got through, and its response has not.
+        await turns.reply("c", "id/Pay", True, name="10")
+        await latest(turns, status="waiting", attempt=2)
+        page.start(resume=[{"interruptId": interrupt["id"], "status": "resolved", "payload": True}])
+        assert (await page.gets("result"))["state"] == {"pay": 9000}

@@ -157,12 +157,13 @@ class _Run:
         # The client's state when it began this run, and the answer's changes of state that are in that.
         self._state = {} if input.state is None else input.state
         self._applied: list[Part] = []
+        self._resumed = {entry.interrupt_id for entry in input.resume or []}
         # How many changes of state are among the shown parts, and whether any of those has been sent.
         self._changes, self._has_sent_change = 0, False
 
     def resume(self, turn: TurnState | None) -> None:
-        """A client that answers a wait has had all that came before it."""
-        if turn and turn["wait"]:
+        """A client that answers a wait has had all that came before it. A repeat answers an earlier wait."""
+        if turn and turn["wait"] and self._interrupt_id(turn["wait"]) in self._resumed:
             self._applied = list(filter(_changes_state, turn["parts"]))
 
     def find(self, turns: list[TurnState]) -> TurnState | None:
@@ -272,6 +273,9 @@ class _Run:
             return core.RunFinishedEvent(**self.ids, outcome=outcome)
         return core.RunFinishedEvent(**self.ids) if turn["status"] == "completed" else None
 
+    def _interrupt_id(self, wait: dict[str, Any]) -> str:
+        return f"{quote(self._id, safe='')}/{wait['name']}"
+
     def _interrupt(self, wait: dict[str, Any], until: int) -> core.Interrupt:
         fields: dict[str, Any] = {"reason": "input_required", "metadata": {"prompt": wait["prompt"]}}
         match wait["prompt"]:
@@ -282,6 +286,4 @@ class _Run:
             case str(question):
                 fields.update(message=question)
         expiry = datetime.fromtimestamp(until / 1000, timezone.utc).isoformat()
-        return core.Interrupt.model_validate(
-            {**fields, "id": f"{quote(self._id, safe='')}/{wait['name']}", "expiresAt": expiry}
-        )
+        return core.Interrupt.model_validate({**fields, "id": self._interrupt_id(wait), "expiresAt": expiry})
