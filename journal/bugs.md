@@ -852,3 +852,4 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [3004](3004-a-split-called-a-topic-full.md) A split called a topic full that was not.
 - [3266](3266-an-approved-draft-was-written-again.md) Runs that needed a name were repeated after an approval.
 - [3104](3104-a-returning-zone-on-one-machine.md) A returning zone delays calls, on one machine too.
+- [3159](3159-a-late-follower-shortened-spans.md) A node that followed a leap late shortened spans.

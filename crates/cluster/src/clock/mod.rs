@@ -827,10 +827,20 @@ impl Clock {
 
     /// Call when the bounds may have changed. A step that makes up most of a leap ends it, although no clock has come back.
     fn note_step(&mut self, before: Option<Bounds>) {
-        let [before, after] =
-            [before, self.bounds].map(|it| it.map_or(0, |it| time(it.at(self.own.at).least, self.own.at)));
-        if self.steady_since == 0 || after > before + (self.walls.last_ahead / 2).max(NEAR as u64 / 1_000) {
-            self.steady_since = after;
+        let now = self.own.at;
+        let [from, to] = [before, self.bounds].map(|it| it.map_or(0, |it| time(it.at(now).least, now)));
+        let makes_up = |leap: u64| to > from + (leap / 2).max(NEAR as u64 / 1_000);
+        // Peers have followed the leap first. Whatever this node has served since then was still on the old time.
+        if let Some((before, leap)) = before.zip(self.leap_ahead)
+            && self.leapt_to > self.steady_since
+            && from <= leap.until + QUARANTINE.as_millis() as u64
+            && makes_up(leap.least)
+        {
+            let unserved = (now - before.updated_at - UNWATCHED).max(0);
+            self.leapt_to = self.leapt_to.max(to.saturating_sub(unserved as u64 / 1_000));
+        }
+        if self.steady_since == 0 || makes_up(self.walls.last_ahead) {
+            self.steady_since = to;
         }
     }
 }

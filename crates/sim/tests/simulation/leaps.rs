@@ -836,6 +836,31 @@ fn a_holder_s_span_keeps_its_length_under_an_operator_s_time_when_a_leap_ahead_i
 }
 
 #[test]
+fn spans_keep_their_lengths_under_a_leader_that_follows_a_leap_later_than_a_peer() {
+    for leap in [5_000, 300_000] {
+        unjudged(3, |world, client| {
+            let follows_at = world.now() + seconds(601);
+            for (node, wait) in [(B, 1), (C, 60), (A, 0)] {
+                world.step_clock(node, leap);
+                world.run_for(seconds(wait));
+            }
+            world.run_for(follows_at - seconds(5) - world.now());
+            let (message, ends) = (world.sent(client), world.now() + seconds(45));
+            suspend(world, client, &chat(), Suspension::For(seconds(45)));
+            let hold = world.attached(client);
+            // C still has B's last reading when its own ten minutes end, so it follows alone.
+            world.run_for(follows_at - Duration::from_millis(80) - world.now());
+            world.isolate(C);
+            world.run_for(seconds(20));
+            assert_log_error(world, client, 0);
+            world.rejoin(C);
+            assert_comes_at(world, ends, |world| world.hold(hold).taken == [message]);
+            assert_log_error(world, client, leap);
+        });
+    }
+}
+
+#[test]
 fn spans_keep_their_lengths_when_a_leap_ahead_is_followed() {
     for (nodes, leaping) in [(1, &ALL[..1]), (3, &ALL[1..]), (3, &ALL[..])] {
         unjudged(nodes, |world, client| {
