@@ -853,3 +853,4 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [3266](3266-an-approved-draft-was-written-again.md) Runs that needed a name were repeated after an approval.
 - [3104](3104-a-returning-zone-on-one-machine.md) A returning zone delays calls, on one machine too.
 - [3159](3159-a-late-follower-shortened-spans.md) A node that followed a leap late shortened spans.
+- [3005](3005-a-removed-key-came-back.md) A removed key came back if another was added at the same moment.

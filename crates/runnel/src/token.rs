@@ -111,16 +111,18 @@ struct Create {
 pub fn run(Args { command }: Args) -> Result<()> {
     match command {
         Command::AddKey { private, public } => {
-            let mut keys = if public.token_keys.exists() { public.read()? } else { KeySet::default() };
             let signer = private.make().and_then(|()| private.read())?;
+            let file = public.lock(true)?;
+            let mut keys = if file.metadata()?.len() > 0 { public.read()? } else { KeySet::default() };
             keys.add(&signer);
-            public.write(&keys)?;
+            public.write(&file, &keys)?;
             say!("{}", signer.id())
         }
         Command::RemoveKey { id, public } => {
+            let file = public.lock(false)?;
             let mut keys = public.read()?;
             ensure!(keys.remove(&id), "there is no key {id}; there are: {}", keys.ids().join(", "));
-            public.write(&keys)
+            public.write(&file, &keys)
         }
         Command::Keys(public) => {
             let keys = public.read()?;
@@ -181,7 +183,9 @@ impl Create {
 impl Private {
     fn make(&self) -> Result<()> {
         let file = fs::File::options().write(true).create_new(true).mode(0o600).open(&self.signing_key);
-        match file.and_then(|file| fill(file, &Signer::generate().to_pem())) {
+        // An empty file would pass for the key at the next try.
+        let discard = |_: &std::io::Error| _ = fs::remove_file(&self.signing_key);
+        match file.and_then(|file| fill(file, &Signer::generate().to_pem()).inspect_err(discard)) {
             Err(error) if error.kind() == ErrorKind::AlreadyExists => Ok(()),
             made => made.with_context(|| format!("writing {}", self.signing_key.display())),
         }
@@ -201,11 +205,17 @@ impl Public {
         read(&self.token_keys).with_context(|| format!("reading {}", self.token_keys.display()))
     }
 
+    /// Opens the file for a change. Other changes wait until it is closed, or they could bring back a key that this one removes.
+    fn lock(&self, create: bool) -> Result<fs::File> {
+        let file = fs::File::options().write(true).create(create).truncate(false).open(&self.token_keys);
+        let locked = file.and_then(|file| file.lock().map(|()| file));
+        locked.with_context(|| format!("opening {}", self.token_keys.display()))
+    }
+
     /// Changes the file in place, since a new one would lack its owner, its access list, its links and its mounts, by which nodes
     /// read it. Spaces keep it valid after each step, and a full disk refuses those before any key is touched.
-    fn write(&self, keys: &KeySet) -> Result<()> {
+    fn write(&self, file: &fs::File, keys: &KeySet) -> Result<()> {
         let write = || {
-            let file = fs::File::options().write(true).create(true).truncate(false).open(&self.token_keys)?;
             let (mut text, before) = (keys.to_json().into_bytes(), file.metadata()?.len());
             let after = text.len() as u64;
             if (1..after).contains(&before) {

@@ -151,6 +151,21 @@ async fn a_rotation_changes_the_very_file_of_keys_so_that_its_owner_and_access_l
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn changes_of_the_keys_at_the_same_moment_all_take_effect() {
+    let folder = tempfile::tempdir().unwrap();
+    let token = async |words: String| run(runnel(&format!("token {words}")).current_dir(&folder)).await.ok();
+    let mut key = token("add-key".into()).await;
+    for round in 0..30 {
+        let (added, _) = tokio::join!(
+            token(format!("add-key --signing-key {round}.pem")),
+            token(format!("remove-key -- {key}"))
+        );
+        assert_eq!(token("keys".into()).await, added);
+        key = added;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn commands_take_a_token_from_a_flag_a_variable_or_a_file() {
     let guarded = Guarded::start(1, &[]);
     let of = |words: &str| command(&guarded, words);
