@@ -13,5 +13,7 @@
 | `a-forked-child-survives-terminate` | Python drops a signal that comes just after a fork, once it has a handler. |
 | `sigterm-s-handler-displaces-the-application-s` | Code that sets a handler only if there is none no longer did. |
 
-The first is a loss, and no handler can avoid it. Node.js runs a signal's listeners after other I/O and never inside synchronous code, and in any language the application goes on for a moment, with effects outside Runnel.
+It also dropped the core's revocations, so a busy worker took a revoked message and its core panicked, in up to 5 of 14 tries.
+
+The first of the cases is a loss, and no handler can avoid it. Node.js runs a signal's listeners after other I/O and never inside synchronous code, and in any language the application goes on for a moment, with effects outside Runnel.
 So a library must leave SIGTERM to end the process. What is left to try is a witness outside it, such as a parent process that reports how its child has ended.
