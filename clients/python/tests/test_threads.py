@@ -50,6 +50,22 @@ with runnel.blocking.Client(timeout=60) as writer:
     pool.run(handle)
 """
 
+GEVENT_CLOSE_SCRIPT = """
+import gevent.monkey; gevent.monkey.patch_all()
+import gevent, gevent.hub, runnel.blocking
+
+def destroy_slowly(hub, *args, destroy=gevent.hub.Hub.destroy):
+    gevent.sleep(1)
+    destroy(hub, *args)
+    print("ended")
+
+gevent.hub.Hub.destroy = destroy_slowly
+with runnel.blocking.Client(timeout=60) as client:
+    pass
+print("closed")
+client.close()
+"""
+
 GEVENT_TIMEOUT_SCRIPT = """
 import gevent.monkey; gevent.monkey.patch_all()
 import sys, gevent, runnel.blocking
@@ -404,6 +420,12 @@ def test_the_blocking_client_works_under_gevent(cluster: Cluster) -> None:
     command = [sys.executable, "-c", GEVENT_SCRIPT]
     ran = subprocess.run(command, env=cluster.environment(), capture_output=True, text=True, timeout=PATIENCE)
     assert (ran.returncode, ran.stdout) == (0, "lent\n"), ran.stderr
+
+
+def test_a_closed_client_leaves_no_thread_in_a_greenlet(cluster: Cluster) -> None:
+    command = [sys.executable, "-c", GEVENT_CLOSE_SCRIPT]
+    ran = subprocess.run(command, env=cluster.environment(), capture_output=True, text=True, timeout=PATIENCE)
+    assert (ran.returncode, ran.stdout) == (0, "ended\nclosed\n"), ran.stderr
 
 
 def test_a_client_whose_loop_cannot_start_raises(monkeypatch: pytest.MonkeyPatch) -> None:

@@ -78,14 +78,34 @@ def _run_all(work: _queue.SimpleQueue[Callable[[], None] | None]) -> None:
         gevent.get_hub().destroy(destroy_loop=True)
 
 
+class _ThreadOfGevent:
+    """A real thread from a pool of its own, which keeps the caller's hub from taking itself for idle."""
+
+    def __init__(self, run: Callable[[], None]) -> None:
+        from gevent.threadpool import ThreadPool
+
+        self._local = sys.modules["gevent.monkey"].get_original("_thread", "_local")()
+        self._pool = ThreadPool(1)
+        self._result = self._pool.spawn(self._run, run)
+
+    def _run(self, run: Callable[[], None]) -> None:
+        # A thread's local values are the last thing that it lets go of.
+        self._local.mark = set()
+        self._mark = weakref.ref(self._local.mark)
+        run()
+
+    def join(self) -> None:
+        self._result.wait()
+        self._pool.kill()
+        # The thread is still in a greenlet. An interpreter that exits would end it there, and may crash.
+        while self._mark() is not None:
+            sys.modules["gevent"].sleep(0.001)
+
+
 def start_loop_thread(run: Callable[[], None]) -> Callable[[], object]:
     """Runs a function on a real daemon thread. Returns a function that joins it."""
     if patching_gevent():
-        from gevent.threadpool import ThreadPool
-
-        pool = ThreadPool(1)
-        ended = pool.spawn(run)
-        return lambda: (ended.wait(), pool.kill())
+        return _ThreadOfGevent(run).join
     thread = threading.Thread(target=run, name="runnel-client", daemon=True)
     thread.start()
     return thread.join
