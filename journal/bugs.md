@@ -855,3 +855,5 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [3159](3159-a-late-follower-shortened-spans.md) A node that followed a leap late shortened spans.
 - [3005](3005-a-removed-key-came-back.md) A removed key came back if another was added at the same moment.
 - [3302](3302-a-closed-client-crashed-gevent-s-exit.md) A closed client crashed the exit of a process under gevent.
+- [3160](3160-status-blamed-a-right-clock.md) Status blamed a right clock.
+- [3161](3161-a-first-suspension-recounted-every-topic.md) The first suspension after an upgrade recounted every topic.

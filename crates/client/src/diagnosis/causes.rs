@@ -246,7 +246,12 @@ impl<'a> Nodes<'a> {
 
         let of_leader = match view.leading.map(|(_, replica)| replica.service()) {
             Some(Service::NotApplying | Service::NotReading) => Some(Cause::SlowDisk),
-            Some(Service::NoClock) => Some(Cause::Clock),
+            // A node that hears too few witnesses does not vote on the time, however right its clock is.
+            Some(Service::NoClock)
+                if health.leader.is_none_or(|it| self.absence(it) != Some(Cause::Witnesses)) =>
+            {
+                Some(Cause::Clock)
+            }
             _ => None,
         };
         blame(&mut causes, of_leader, health.leader);

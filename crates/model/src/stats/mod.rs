@@ -343,6 +343,11 @@ impl Stats {
         self.channels(now) != 0 || self.recount != 0
     }
 
+    /// Whether any name is counted as suspended, or the count may be incomplete.
+    pub fn may_have_suspensions(&self, now: LogTime) -> bool {
+        self.suspended.count_from(now) != 0 || self.recount != 0
+    }
+
     /// Counted as stored, with names and headers.
     pub fn unread_bytes(&self) -> u64 {
         self.unread_bytes

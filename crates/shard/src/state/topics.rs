@@ -74,13 +74,21 @@ impl State {
         }
     }
 
-    /// Lets the lead reach all that may be a time of day, once. Says whether any topic has begun an era for that.
+    /// Lets the lead reach all that may be a time of day, once. Says whether any topic may have begun an era for that.
     pub(super) fn mark_times_of_day(&mut self) -> bool {
         let Summary { marks_times_of_day, time, topics, .. } = &mut self.summary;
         let (is_done, mut has_begun) = (std::mem::replace(marks_times_of_day, true), false);
         for eras in topics.iter_mut().filter(|eras| !is_done && eras.stats.may_have_names(*time)) {
-            eras.begin_era_marking_times(*time);
-            recount(eras, &mut self.unsaved_parts);
+            // Only suspensions need a mark. A stream's `expires_at` is known for a time of day.
+            eras.has_times_of_day = true;
+            if eras.stats.may_have_suspensions(*time) {
+                eras.begin_era_marking_times(*time);
+                recount(eras, &mut self.unsaved_parts);
+                has_begun = true;
+            }
+        }
+        if !is_done && self.summary.lead.is_some() {
+            self.spread_lead();
             has_begun = true;
         }
         has_begun
@@ -128,4 +136,31 @@ fn recount(eras: &mut Eras, unsaved: &mut UnsavedParts) {
     eras.stats.restart(1 << 63 | u64::from(eras.number()));
     unsaved.stats_changed(eras);
     unsaved.topics_changed(eras.encoded_len());
+}
+
+#[cfg(test)]
+mod tests {
+    use runnel_model::channel::Record;
+    use runnel_model::ids::SpaceId;
+
+    use super::*;
+
+    #[test]
+    fn marking_times_of_day_recounts_only_topics_with_suspensions() {
+        const NOW: LogTime = 1_000_000;
+        let topic = |(id, suspended_until)| {
+            let mut eras = Eras::new(Topic { id, idle: NOW, ..Topic::default() }, NOW);
+            let mut record = Record::default();
+            (record.life, record.active_at) = (1, NOW);
+            record.suspended_without_groups_until = suspended_until;
+            let entry = record.stats_entry(eras.topic());
+            eras.stats.replace(None, entry, NOW);
+            eras
+        };
+        let topics = [(1, 0), (2, 2 * NOW)].map(topic).to_vec();
+        let mut state = State::new(SpaceId(1), Summary { time: NOW, topics, ..Summary::default() }, 0);
+        state.mark_times_of_day();
+        let marks = state.summary.topics.iter().map(|it| (it.has_times_of_day, it.stats.recount != 0));
+        assert_eq!(Vec::from_iter(marks), [(true, false), (true, true)]);
+    }
 }
