@@ -12,3 +12,5 @@ An upper bound alone lost. With two folders of three it is the log's end, so a c
 **Cost.** If such an entry was merely dropped, a restore still has its channel, and `cluster erase` names the backup. The archive is the same in both histories, and keeping is the side that loses nothing.
 
 **Test.** `lineages::the_loss_of_a_backup_s_last_entries_is_not_taken_for_a_deletion`, and the case.
+
+**Open.** An independent test of this fix showed a wider cost, with `a-dropped-entry-brings-a-suspended-channel-back`. A suspension without a date counts as made after the fork, so such a channel comes back too. It is the bug of [3208](3208-a-second-suspension-passed-for-the-first.md), and shares its test. The replay could date the suspensions that the last entries leave alone, which has not been tried. The fix stays, since the old bug was a silent loss.

@@ -10,3 +10,5 @@ To have the removal record the address lost. Every new node at a removed one's a
 An empty node with `--join` that no member has ever reached is still a new node.
 
 **Test.** The case.
+
+**Open.** An independent test of this fix found `a-slow-new-node-is-stopped-as-removed`, which is expected to fail. A member that has missed the removal calls a new node, and fails before it has outvoted that node's slow clock. The removal then seems later than the node's start. The fix stays, since that takes three faults and harms no data.

@@ -9,3 +9,5 @@
 **Open.** For the other kinds the bug of 2156 is back: a deleted channel can return, and `cluster erase` names the backup. That is the lesser harm. Only a date in the channel's record could tell the two histories apart.
 
 **Tests.** `lineages::a_second_suspension_with_the_same_end_does_not_pass_for_the_first`. `an_old_suspension_for_ever_brings_no_deleted_channel_back` is expected to fail.
+
+**What failed.** The fix at first dated no suspension in a topic without groups. An independent test of it found that, with `a-span-without-groups-brings-a-deleted-channel-back`, which `scripts/test` runs.

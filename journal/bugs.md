@@ -543,6 +543,7 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [3206](3206-two-limits-of-restores-are-bugs.md) Two limits of restores are bugs (open).
 - [3207](3207-times-can-t-order-two-restores.md) Times can't order restores from two archives (open).
 - [3208](3208-a-second-suspension-passed-for-the-first.md) A second suspension passed for the first.
+- [3209](3209-an-earlier-build-s-going-back-passes-for-deletions.md) An earlier build's going back passes for deletions (open).
 - [2708](2708-a-bare-position-counts-as-an-old-one.md) A bare position counts as one from before any restore.
 - [2709](2709-a-prune-deleted-other-programs-backups.md) A prune deleted other programs' backups.
 - [2710](2710-an-archive-s-removals-were-not-synced.md) An archive's removals were not synced.

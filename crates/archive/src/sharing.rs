@@ -156,9 +156,8 @@ impl<'a> Comparison<'a> {
 /// The end of a record's suspension, if that tells it from any other. Two for ever, or until one time of day, end together.
 fn end_of_span(record: &[u8]) -> Option<u64> {
     let record = Record::decode(record).ok()?;
-    let is_span =
-        record.suspended_without_groups_until == 0 && record.cursors.iter().all(|it| it.until_time == 0);
-    Some(record.suspended_until()).filter(|end| is_span && (1..NEVER).contains(end))
+    Some(record.suspended_until())
+        .filter(|end| !record.is_suspended_until_a_time() && (1..NEVER).contains(end))
 }
 
 /// The last of an extent's messages, as a page would have it alone.
