@@ -9,4 +9,4 @@
 **Still open.** A node votes only with its witnesses and the nodes that share its shards. Of seven nodes with few shards, one may hear only a minority of corrected clocks: `a_node_follows_the_leap_of_a_majority_that_it_does_not_hear`.
 If it took a peer's word, the slow clocks nearby would outvote it again. To bar clocks that show less than a followed time would stop a cluster that reboots after a false leap. To go on widening that node's reads would have no end if its clocks were later slewed. A fix needs a vote among all members.
 
-**Tests.** `leaps::every_node_follows_the_leap_of_a_bare_majority`, and the case `a-bare-majority-s-leap-ahead-is-not-followed`.
+**Tests.** `a_peer_that_has_already_followed_a_leap_still_counts_for_it`, and the case `a-bare-majority-s-leap-ahead-is-not-followed`. The simulator does not hit this race, so `leaps::every_node_follows_the_leap_of_a_bare_majority` passes without the fix too.

@@ -6,4 +6,4 @@
 
 **Fix.** A step is now measured around the whole vote, whichever path that takes.
 
-**Tests.** `leaps::a_read_since_a_time_leaves_nothing_out_after_clocks_have_been_set_right_one_by_one`, and the case `staggered-corrections-erase-a-leap-s-dates`.
+**Tests.** `a_leap_is_not_refuted_when_peers_carry_a_quarantined_node_along`, and the case `staggered-corrections-erase-a-leap-s-dates`. The simulator does not take that path, so `leaps::a_read_since_a_time_leaves_nothing_out_after_clocks_have_been_set_right_one_by_one` passes without the fix too.

@@ -405,3 +405,20 @@ fn a_blurred_reading_does_not_let_a_drifted_clock_lengthen_spans() {
     node.clock.check([reading(1_200), reading(5)].into_iter(), 3);
     assert!(node.is_within(400), "{:?}", node.errors());
 }
+
+#[test]
+fn a_peer_that_has_already_followed_a_leap_still_counts_for_it() {
+    let mut node = Node::new(100);
+    node.run(TEN_MINUTES + 1_000, HOUR, &[(0, Trust::Right); 2]);
+    node.run(STEP, HOUR, &[(HOUR, Trust::Right), (0, Trust::Right)]);
+    assert_eq!(node.errors(), (HOUR, HOUR));
+}
+
+#[test]
+fn a_leap_is_not_refuted_when_peers_carry_a_quarantined_node_along() {
+    let mut node = Node::new(100);
+    node.run(5_000, HOUR, &[(0, Trust::Right); 2]);
+    node.run(STEP, HOUR, &[(HOUR, Trust::Right); 2]);
+    assert_eq!(node.errors(), (HOUR, HOUR));
+    assert_eq!(node.clock.steady_since, node.clock.earliest(node.now()));
+}
