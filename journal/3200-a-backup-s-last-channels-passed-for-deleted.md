@@ -13,4 +13,6 @@ An upper bound alone lost. With two folders of three it is the log's end, so a c
 
 **Test.** `lineages::the_loss_of_a_backup_s_last_entries_is_not_taken_for_a_deletion`, and the case.
 
+**What failed.** With the new branch, a restore of a still earlier backup went by the backup of folders, and so by a deletion that only its dropped entries had. An independent test of the fix found that, with `a-dropped-deletion-leaves-a-living-channel-out`. A plan now passes over a backup of folders if a later one has its committed state in every shard. `lineage::tests` has that.
+
 **Open.** An independent test of this fix showed a wider cost, with `a-dropped-entry-brings-a-suspended-channel-back`. A suspension without a date counts as made after the fork, so such a channel comes back too. It is the bug of [3208](3208-a-second-suspension-passed-for-the-first.md), and shares its test. The replay could date the suspensions that the last entries leave alone, which has not been tried. The fix stays, since the old bug was a silent loss.

@@ -183,6 +183,28 @@ pub fn common_history(one: &ShardManifest, other: &ShardManifest) -> Option<Fork
     history(one).filter_map(common).last()
 }
 
+/// These `names` of backups, oldest first, without each one of folders whose whole committed state a later one has gone on from.
+/// All that only such a backup shows is in its last entries, which may never have taken effect.
+pub fn without_superseded(names: Vec<String>, backups: &[Listed]) -> Vec<String> {
+    let supersedes = |later: &Manifest, backup: &Manifest| {
+        backup.shards.iter().filter(|shard| !shard.blocks.is_empty()).all(|shard| {
+            let Some(committed) = shard.committed else { return false };
+            let reaches_it = |it: Fork| it.last_life >= committed.last_life && it.time >= committed.time;
+            let mut heirs = later.shards.iter().filter(|it| it.overlaps(&shard.hashes()));
+            heirs.all(|it| !it.blocks.is_empty() && common_history(shard, it).is_some_and(reaches_it))
+        })
+    };
+    let outline = |name: &String| backups.iter().find(|it| it.name == *name)?.outline.as_ref();
+    let mut kept = Vec::new();
+    for name in names.into_iter().rev() {
+        let is_superseded = |backup| kept.iter().filter_map(outline).any(|later| supersedes(later, backup));
+        if !outline(&name).is_some_and(is_superseded) {
+            kept.insert(0, name);
+        }
+    }
+    kept
+}
+
 /// Why a backup must not pass for newer than the `earlier` ones, if that is so.
 pub fn why_outdated(backup: &Manifest, earlier: &[Listed], plans: &[Plan]) -> Option<String> {
     why_older(backup, earlier).or_else(|| {
@@ -266,6 +288,33 @@ mod tests {
         assert!(!is_refused(with_doubt, [(60, 4), (49, 4)]));
         assert!(is_refused(with_doubt, [(50, 3), (49, 3)]));
         assert!(is_refused([(50, 3), (50, 3)], [(60, 4), (49, 4)]));
+    }
+
+    #[test]
+    fn a_restore_does_not_go_by_the_last_entries_of_folders_that_have_gone_on_without_them() {
+        let kept_after_a_fork_at = |time| {
+            let shard = ShardManifest {
+                end_hash: 1 << 32,
+                blocks: vec![Default::default()],
+                last_life: 3,
+                time: 60,
+                ..Default::default()
+            };
+            let committed = Some(runnel_engine::offline::Committed { index: 9, last_life: 3, time: 50 });
+            let forks = vec![Fork { branch: 1, last_life: 3, time }];
+            let backups = [
+                ("folders", ShardManifest { branch: 1, committed, ..shard.clone() }),
+                ("later", ShardManifest { branch: 2, forks, ..shard }),
+            ]
+            .map(|(name, shard)| Listed {
+                name: name.into(),
+                state: State::Complete,
+                outline: Some(Manifest { shards: vec![shard], ..Default::default() }),
+            });
+            without_superseded(vec!["folders".into(), "later".into()], &backups)
+        };
+        assert_eq!(kept_after_a_fork_at(50), ["later"]);
+        assert_eq!(kept_after_a_fork_at(49), ["folders", "later"]);
     }
 
     /// This bug is open, and is among the known issues.

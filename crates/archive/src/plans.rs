@@ -14,6 +14,7 @@ use crate::archive::BACKUPS;
 use crate::catalog::Catalog;
 use crate::cold::restore_packs;
 use crate::format::{Blob, Home, Plan};
+use crate::lineage::without_superseded;
 use crate::selection::{Selection, backups_to_go_by};
 use crate::{Archive, Error};
 
@@ -67,6 +68,7 @@ pub fn plan(
 ) -> Result<Plan, Error> {
     let (catalog, plans) = (Catalog::read(archive)?, archive.plans()?);
     let later_backups = backups_to_go_by(&catalog, backup, options.undelete)?;
+    let later_backups = without_superseded(later_backups, &catalog.backups);
     let manifest = archive.manifest(backup)?;
     let (mut replaced, mut highest) = (BTreeSet::from_iter(plans.damaged.iter().map(|(id, _)| *id)), 0);
     for known in catalog.backups.iter().flat_map(|it| &it.outline) {
