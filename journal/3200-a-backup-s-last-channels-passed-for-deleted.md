@@ -5,11 +5,11 @@
 **Cause.** 2700 took the entries after the last that was certainly committed for unacknowledged. That index is only a lower bound.
 
 **Fix.** A log that lacks some of those entries begins a branch again, as any divergence does. Its fork reaches the last life and the time of the committed state, which a backup of folders now records. So a channel that those entries made or used counts as lost, and any other as deleted.
-If a majority's folders show that they lack the entries, the fork has the backup's own time. Those sends were never acknowledged, and keep no deleted channel.
+If a majority's folders show that they lack the entries, the fork has the backup's own time. Those sends were never acknowledged, and keep no deleted channel that existed before them.
 
 An upper bound alone lost. With two folders of three it is the log's end, so a clean stop would bring deleted channels back as in 2158. And an entry that one node has can still be acknowledged after the snapshots.
 
-**Cost.** If such an entry was merely dropped, a restore still has its channel, and `cluster erase` names the backup. The archive is the same in both histories, and keeping is the side that loses nothing.
+**Cost.** If such an entry was merely dropped, a restore still has its channel, and `cluster erase` names the backup. The archive is the same in both histories, and keeping is the side that loses nothing. For a channel that the entry made, this holds even if all folders are given. `an_erasure_covers_a_first_send_that_only_one_of_all_folders_had` is expected to fail for that.
 
 **Test.** `lineages::the_loss_of_a_backup_s_last_entries_is_not_taken_for_a_deletion`, and the case.
 

@@ -355,6 +355,27 @@ async fn nodes_that_go_on_without_a_backup_s_uncommitted_entries_have_lost_nothi
 
 #[tokio::test(flavor = "multi_thread")]
 async fn the_loss_of_a_backup_s_last_entries_is_not_taken_for_a_deletion() {
+    // For all that two folders show, the third node has acknowledged the send, and is then put back.
+    let (mut history, name) = drop_a_first_send(2).await;
+    history.run("channel delete gone --force").await.ok();
+    history.run("cluster erase --archive archive").await.failed(1, &name);
+    history.restore(&format!("--backup {name}")).await;
+    assert_eq!(history.channels().await, ["kept", "new"]);
+}
+
+/// This bug is open, and is among the known issues.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the erasure does not cover the backup")]
+async fn an_erasure_covers_a_first_send_that_only_one_of_all_folders_had() {
+    let (history, name) = drop_a_first_send(3).await;
+    history.send(&["new"], "the last entry").await;
+    history.run("channel delete new --force").await.ok();
+    let erased = history.run("cluster erase --archive archive").await;
+    assert!(!erased.stderr.contains(&name), "the erasure does not cover the backup: {erased:?}");
+}
+
+/// Backs up so many folders, of which one has the first send to `new`, and goes on without that. Gives the backup's name.
+async fn drop_a_first_send(given: usize) -> (History, String) {
     let mut history = History::of(Cluster::start_sharded(3, 1, 0));
     history.send(&["gone", "kept"], "hello").await;
     let cluster = &mut history.cluster;
@@ -369,16 +390,12 @@ async fn the_loss_of_a_backup_s_last_entries_is_not_taken_for_a_deletion() {
     cluster.kill_all();
     unconfirmed.await.unwrap_err();
     drop(client);
-    // For all that these two folders show, the third node has acknowledged the send, and is then put back.
-    let folders = [deposed, others[0]].map(|node| cluster.folder(node));
-    let said = backups::back_up(&history.archive, &folders).await.ok();
-    let name = said.split_whitespace().nth(1).unwrap();
+    let folders = [deposed, others[0], others[1]].map(|node| cluster.folder(node));
+    let said = backups::back_up(&history.archive, &folders[..given]).await.ok();
+    let name = said.split_whitespace().nth(1).unwrap().to_owned();
     others.into_iter().for_each(|node| cluster.start_node(node).unwrap());
     others.into_iter().for_each(|node| cluster.vouch(node));
     cluster.client().await.send("other", "without the deposed leader").await.unwrap();
     cluster.start_node(deposed).unwrap();
-    history.run("channel delete gone --force").await.ok();
-    history.run("cluster erase --archive archive").await.failed(1, name);
-    history.restore(&format!("--backup {name}")).await;
-    assert_eq!(history.channels().await, ["kept", "new"]);
+    (history, name)
 }
