@@ -6,7 +6,7 @@ They are from [2510](2510-fresh-seeds.md). The last three take another course no
 The judge now takes the ways that a relay takes. Promise 11 is judged as before. To let any node be a second relay was not tried: a client of a large cluster would find the useful ones later.
 
 **6000013540075: a message is not repaired.** A bad sector took two messages of one channel. The other running replica had last heard the thrifty leader at 50.956 s, the second message was sent at 51.006 s, and the leader was cut off at 51.061 s.
-So only the absent node had it, and the first was repaired. The simulator allowed for that only if it had itself isolated the replica. It now also looks whether that one's log is shorter. The marked message must still be repaired.
+So only the absent node had it, and the first was repaired. The simulator allowed for that only if it had itself isolated the replica. It now also looks whether that one's log is shorter in each shard that lacks messages. At first any shard would do, which a second reader found too wide. The narrower rule was not rerun at `eba81fa4`. The marked message must still be repaired.
 
 **23540117: a suspension is 402 ms late.** A lone node was paused for 3.25 s, and its clock leapt by 1 s meanwhile. Only its monotonic clock was left, which may be slow, so it must count from an eighth later, or might end the suspension early.
 The guarantees allow the clock's whole error. The judge now allows that eighth, only on a lone node, and only until the clock is right.

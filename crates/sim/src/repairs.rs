@@ -7,6 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use runnel_client::protocol::{HoldOperation, Operation};
 use runnel_client::{NodeId, NodeState, ShardId};
+use runnel_engine::Node;
 use runnel_model::config::HEARTBEAT;
 use runnel_proto::name::DEFAULT;
 use runnel_proto::wire::ReplicaStatus;
@@ -62,10 +63,11 @@ impl World {
         self.run_for(chance.span(micros(100)..millis(12_000)));
 
         // A thrifty leader leaves one follower behind too, so the last sends may have gone only to the other.
-        let lacks_entries = self.cluster().shards.iter().map(|it| ShardId(it.id)).any(|shard| {
-            let replicas = self.replica(good, shard).zip(self.replica(damaged, shard));
-            replicas.is_some_and(|(good, damaged)| good.last_index < damaged.last_index)
-        });
+        let lagging =
+            Vec::from_iter(self.cluster().shards.iter().map(|it| ShardId(it.id)).filter(|&shard| {
+                let replicas = self.replica(good, shard).zip(self.replica(damaged, shard));
+                replicas.is_some_and(|(good, damaged)| good.last_index < damaged.last_index)
+            }));
 
         let damage = chance.pick(&[Damage::Flip, Damage::BadSector, Damage::Index]);
         let is_one_replica = damage == Damage::Index && chance.one_in(2);
@@ -121,7 +123,8 @@ impl World {
             // A sector of a kept segment may also hold later messages, which the other replica has never had.
             let may_stay_missing = |world: &mut World| {
                 let has_new_copy = |it: &(String, u64)| !earlier_places.contains(it);
-                (is_behind || lacks_entries)
+                let is_explained = |it: &Node| it.incomplete_shards().all(|shard| lagging.contains(&shard));
+                (is_behind || world.broker(damaged).is_some_and(is_explained))
                     && damage == Damage::BadSector
                     && world.gauge(good, "missing_messages") > 0
                     && world.places_of(damaged, &body).iter().any(has_new_copy)

@@ -458,6 +458,11 @@ impl Node {
         self.workers.shards().any(Shard::misses_messages)
     }
 
+    /// The shards whose replicas here lack messages.
+    pub fn incomplete_shards(&self) -> impl Iterator<Item = ShardId> {
+        self.workers.shards().filter(|it| it.missing_messages() > 0).map(|it| it.shard)
+    }
+
     /// The shards whose data this node has, with no damage that it knows of but to single messages. Each ends where its log does.
     pub fn sound_copies(&self) -> Vec<CopyEnd> {
         let sound = self.copies().filter(|(_, it)| it.has_sound_copy() && !self.view.is_index_doubted);

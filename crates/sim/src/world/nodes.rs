@@ -514,6 +514,10 @@ impl World {
         self.node_ids().into_iter().filter_map(claim).max().map(|(_, node)| node)
     }
 
+    pub(crate) fn broker(&self, id: NodeId) -> Option<&runnel_engine::Node> {
+        self.process(id).map(|process| &process.broker)
+    }
+
     /// Whether every member that has a machine serves with all of its replicas voting and no witness excused, and
     /// every shard has a leader.
     pub fn is_whole(&self) -> bool {
