@@ -5,6 +5,7 @@ docs/clocks.md: a suspension for a duration keeps its length.
 
 import asyncio
 import os
+import time
 
 from cluster import Cluster, sh
 from machine import Machine
@@ -32,6 +33,7 @@ async def main() -> None:
     require(cluster.comes_to_rest(), "The cluster did not start.")
     client = await runnel.Client(cluster.servers)
     await client.send("upgraded", "hello")
+    began = time.monotonic()
     await client.suspend("upgraded", 5)
     machine.add("clock_ms", -3_600_000)
     hold = await client.attach("upgraded")
@@ -39,7 +41,9 @@ async def main() -> None:
         await asyncio.wait_for(hold.next(), 60)
     except TimeoutError:
         judge(False, "A suspension for 5 s has lasted a minute.")
-    judge(True, "The suspension has ended.")
+    span = time.monotonic() - began
+    # docs/guarantees.md allows an error of 400 ms.
+    judge(span > 4.6, f"A suspension for 5 s has lasted {span:.1f} s.")
 
 
 asyncio.run(main())
