@@ -6,4 +6,4 @@
 
 **Fix.** None has been tried. A restore could compare the two backups' records, and take a life that belongs to two channels for a divergence. That would miss a history in which the second of those has died too.
 
-**Test.** The case, which needs that build and is run by hand.
+**Test.** The case is expected to fail. It restores an archive that `a6452b6b` has recorded.
