@@ -5,14 +5,15 @@ import { afterAll, beforeEach, expect, vi } from "vitest";
 
 import { Cluster } from "./cluster.js";
 
-/** Property tests make hundreds of synced appends in a row, so Vitest's default would judge the disk's speed. */
-const PROPERTY_TIMEOUT_MS = 14_000;
+/** These make hundreds of synced appends in a row, or 100,000 assertions, so their time is the machine's. */
+const LONG_TESTS = /Property-Based Tests|chunk-size pagination/;
+const LONG_TIMEOUT_MS = 14_000;
 const DEFAULT_TIMEOUT_MS = 5_000;
 
 // Vitest has no timeout for a group that another package defines, so this holds the other tests to its default.
-vi.setConfig({ testTimeout: PROPERTY_TIMEOUT_MS });
+vi.setConfig({ testTimeout: LONG_TIMEOUT_MS });
 beforeEach(({ task }) => {
-  if (task.timeout !== PROPERTY_TIMEOUT_MS || task.fullName.includes("Property-Based Tests")) return;
+  if (task.timeout !== LONG_TIMEOUT_MS || LONG_TESTS.test(task.fullName)) return;
   const began = performance.now();
   return () => expect(performance.now() - began).toBeLessThan(DEFAULT_TIMEOUT_MS);
 });
