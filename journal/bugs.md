@@ -858,3 +858,4 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [3302](3302-a-closed-client-crashed-gevent-s-exit.md) A closed client crashed the exit of a process under gevent.
 - [3160](3160-status-blamed-a-right-clock.md) Status blamed a right clock.
 - [3161](3161-a-first-suspension-recounted-every-topic.md) The first suspension after an upgrade recounted every topic.
+- [3105](3105-a-transfer-took-the-upper-half-for-deleted.md) A transfer took the upper half's messages for deleted.

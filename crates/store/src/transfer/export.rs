@@ -391,7 +391,10 @@ impl Channel {
             chunk.push(Item::Message(seq, &message.0));
             return Ok(true);
         }
-        let latest = read::record(&parts.ledger.view(), space, key)?;
+        // A space that has been split since has no record of the upper half, whose messages may well be alive.
+        let now = parts.ledger.view();
+        let owns = |view: &View| view.catalog.summaries.get(&space).is_some_and(|it| it.owns(key));
+        let latest = read::record(&now, space, key)?.filter(|_| owns(&now) || !owns(view));
         let has_gone =
             |seq| latest.as_ref().is_some_and(|record| !record.keeps_locally(Position::new(self.life, seq)));
         if has_gone(seq) {
@@ -401,7 +404,7 @@ impl Channel {
             parts.counters.exports_passed_over.add(1 + gone);
             return Ok(true);
         }
-        // This need not be damage: the space may have been given up, or may itself have come by a
+        // This need not be damage: the space may have been given up or split, or may itself have come by a
         // transfer that left the message out, and have had no checkpoint since.
         tracing::warn!(%space, %position, "a transfer must start again: a message has been reclaimed");
         Ok(false)

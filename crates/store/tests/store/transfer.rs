@@ -172,6 +172,23 @@ fn the_sender_goes_on_living_and_leaves_out_only_what_it_no_longer_holds() {
 }
 
 #[test]
+fn an_export_from_before_a_split_does_not_take_the_upper_half_for_deleted() {
+    let mut rig = Rig::on(&Drive::new(0));
+    rig.chatter(1_000).unwrap();
+    let mut chunks = vec![export(&rig.store, 1, 0).unwrap()];
+    // The space can then no longer tell why a message is not where it was.
+    rig.shard.summary.end_hash = 1;
+    rig.wait(HISTORY + HISTORY / 2);
+    rig.checkpoint().unwrap();
+    tidy(&rig.store).unwrap();
+    chunks.extend((1..).map_while(|chunk| export(&rig.store, 1, chunk)));
+
+    let store = Drive::new(0).open(TINY).unwrap().store;
+    let is_whole = chunks.iter().any(|chunk| matches!(import(&store, COPY, chunk), Ok(Ok(Some(_)))));
+    assert_eq!((rig.counter("exports_passed_over"), is_whole), (0, false));
+}
+
+#[test]
 fn a_stream_that_has_been_reclaimed_since_the_checkpoint_is_passed_over_at_once() {
     let mut rig = Rig::on(&Drive::new(0));
     rig.chatter(1_000).unwrap();
