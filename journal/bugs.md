@@ -859,3 +859,6 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [3160](3160-status-blamed-a-right-clock.md) Status blamed a right clock.
 - [3161](3161-a-first-suspension-recounted-every-topic.md) The first suspension after an upgrade recounted every topic.
 - [3105](3105-a-transfer-took-the-upper-half-for-deleted.md) A transfer took the upper half's messages for deleted.
+- [3006](3006-a-namesake-got-a-skipped-run-s-answer.md) An agent's namesake got a skipped run's answer.
+- [3007](3007-a-refused-client-hung-under-gevent.md) A blocking client with a bad argument hung under gevent.
+- [3008](3008-four-bugs-that-the-last-tests-left-open.md) Four bugs that the last tests left open.

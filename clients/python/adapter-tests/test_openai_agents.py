@@ -422,3 +422,24 @@ async def test_only_another_agent_needs_a_name_after_a_look_at_the_replies(
         await latest(turns, status="waiting")
         await turns.reply("c", id, True)
         await latest(turns, status=status, text="Dear Ada.")
+
+
+@pytest.mark.parametrize("difference", ["function", "context", "tools"])
+async def test_a_namesake_does_not_get_a_skipped_run_s_answer(
+    difference: str, turns: Turns, model: StandIn
+) -> None:
+    async def answer(turn: Turn) -> AsyncIterator[Any]:
+        task = "send" if "go" in turn.replies else "plan"
+        instructions = (lambda context, agent: task) if difference == "function" else "Help."
+        tools: Any = [function_tool(lambda: "done", name_override=task)] if difference == "tools" else []
+        agent = Agent("assistant", instructions=instructions, tools=tools)
+        async for part in run(agent, turn, context=task if difference == "context" else None):
+            yield part
+        await turn.wait("go")
+
+    model.script = [["The plan."]]
+    async with answering(turns, answer):
+        id = await turns.send("c", "Write")
+        await latest(turns, status="waiting")
+        await turns.reply("c", id, True)
+        await latest(turns, status="failed")

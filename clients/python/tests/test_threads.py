@@ -50,6 +50,26 @@ with runnel.blocking.Client(timeout=60) as writer:
     pool.run(handle)
 """
 
+GEVENT_REFUSAL_SCRIPT = """
+import gevent.monkey; gevent.monkey.patch_all()
+import sys, runnel.blocking
+
+sys.setswitchinterval(1e-6)
+for _ in range(300):
+    try:
+        runnel.blocking.Client(timeout=-1)
+    except runnel.Refused:
+        print(end=".")
+"""
+
+GEVENT_OTHER_THREAD_SCRIPT = """
+import gevent.monkey; gevent.monkey.patch_all()
+import gevent, runnel.blocking
+
+client = runnel.blocking.Client(timeout=60)
+gevent.get_hub().threadpool.apply(client.close)
+"""
+
 GEVENT_CLOSE_SCRIPT = """
 import gevent.monkey; gevent.monkey.patch_all()
 import gevent, gevent.hub, runnel.blocking
@@ -426,6 +446,19 @@ def test_a_closed_client_leaves_no_thread_in_a_greenlet(cluster: Cluster) -> Non
     command = [sys.executable, "-c", GEVENT_CLOSE_SCRIPT]
     ran = subprocess.run(command, env=cluster.environment(), capture_output=True, text=True, timeout=PATIENCE)
     assert (ran.returncode, ran.stdout) == (0, "ended\nclosed\n"), ran.stderr
+
+
+@pytest.mark.xfail(reason="This bug is among the known issues. It depends on a race.")
+def test_another_real_thread_can_close_a_client_under_gevent(cluster: Cluster) -> None:
+    command = [sys.executable, "-c", GEVENT_OTHER_THREAD_SCRIPT]
+    ran = subprocess.run(command, env=cluster.environment(), capture_output=True, text=True, timeout=PATIENCE)
+    assert ran.returncode == 0, ran.stderr
+
+
+def test_a_bad_argument_always_raises_under_gevent() -> None:
+    command = [sys.executable, "-c", GEVENT_REFUSAL_SCRIPT]
+    ran = subprocess.run(command, capture_output=True, text=True, timeout=PATIENCE)
+    assert (ran.returncode, ran.stdout) == (0, 300 * "."), ran.stderr
 
 
 def test_a_client_whose_loop_cannot_start_raises(monkeypatch: pytest.MonkeyPatch) -> None:

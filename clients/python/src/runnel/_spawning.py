@@ -102,6 +102,11 @@ class _ThreadOfGevent:
             sys.modules["gevent"].sleep(0.001)
 
 
+def queue_from_loop_thread() -> queue.Queue[Any] | _queue.SimpleQueue[Any]:
+    """A queue for a brief wait, which blocks gevent's hub, since real threads cannot share gevent's locks."""
+    return _queue.SimpleQueue() if patching_gevent() else queue.Queue()
+
+
 def start_loop_thread(run: Callable[[], None]) -> Callable[[], object]:
     """Runs a function on a real daemon thread. Returns a function that joins it."""
     if patching_gevent():

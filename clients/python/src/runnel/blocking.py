@@ -8,7 +8,6 @@ connections and holds stay alive while the application is busy.
 from __future__ import annotations
 
 import asyncio
-import concurrent.futures
 import contextlib
 import functools
 import inspect
@@ -21,7 +20,13 @@ import runnel
 from ._engine import Engine
 from ._errors import EndOfChannel, Error, Refused, Unknown
 from ._paging import Paged
-from ._spawning import handler_threads, is_exiting, reporting_to_loop, start_loop_thread
+from ._spawning import (
+    handler_threads,
+    is_exiting,
+    queue_from_loop_thread,
+    reporting_to_loop,
+    start_loop_thread,
+)
 from ._threads import Errand, is_on
 from .wire.codes import Code
 
@@ -414,11 +419,13 @@ class Client(_Wrapper[runnel.Client]):
     _owned: tuple[Callable[[], object], asyncio.Event] | None = None
 
     def __init__(self, *args: Any, **kwargs: Any) -> None:
-        started: concurrent.futures.Future[tuple[runnel.Client, asyncio.Event]] = concurrent.futures.Future()
+        started, has_started = queue_from_loop_thread(), False
 
         async def serve() -> None:
+            nonlocal has_started
             stop = asyncio.Event()
-            started.set_result((runnel.Client(*args, **kwargs), stop))
+            started.put((runnel.Client(*args, **kwargs), stop))
+            has_started = True
             await stop.wait()
             # The threads that wait for messages learn here that the client has been closed.
             if waiting := asyncio.all_tasks() - {asyncio.current_task()}:
@@ -428,17 +435,16 @@ class Client(_Wrapper[runnel.Client]):
             try:
                 asyncio.run(serve())
             except BaseException as error:
-                if started.done():
+                if has_started:
                     raise
-                started.set_exception(error)
+                started.put(error)
 
         join = start_loop_thread(run)
-        try:
-            client, stop = started.result()
-        except Exception:
-            if started.done() and started.exception():
-                join()
-            raise
+        outcome = started.get()
+        if isinstance(outcome, BaseException):
+            join()
+            raise outcome
+        client, stop = outcome
         if is_on(client._engine.loop):
             client.abort()
             stop.set()

@@ -72,6 +72,9 @@ impl Streams {
         let worker = world.join_pool(client, Terms { room: 64, ..Terms::new(FEEDS, &group) });
         // A follow that parks counts as a use at the end of its wait.
         let longest = LONGEST_WAIT + LONGEST_SPAN * 5 / 4 + millis(1_000) + PATIENCE;
+        let topic = world.cluster().topics.iter().find(|it| it.name == FEEDS);
+        let last_attempt =
+            topic.map(|it| it.max_attempts).filter(|&it| it != 0).map_or(u32::MAX, |it| it.max(2));
         let mut finish_at = world.now() + longest - PATIENCE;
         world.run_until("a pool has what leases have left", longest, |world| {
             let is_lent = |subject: &Subject| {
@@ -79,7 +82,7 @@ impl Streams {
             };
             let fewest_attempts = owed.iter().filter(|it| !is_lent(it.0)).map(|it| it.1).min();
             // A last attempt runs alone, so it waits until the only worker has finished its other loans.
-            if fewest_attempts >= Some(2) && world.now() >= finish_at {
+            if fewest_attempts >= Some(last_attempt) && world.now() >= finish_at {
                 finish_at = world.now() + millis(1_000);
                 for loan in world.holds_of(client) {
                     world.let_go(loan, HoldEndReason::Released);

@@ -41,6 +41,13 @@ fn drawn_seeds_with_a_drifting_clock_keep_every_promise() {
     assert!(campaign.failures.is_empty(), "{:#?}", campaign.failures);
 }
 
+/// This bug is open, and is among the known issues.
+#[test]
+#[should_panic(expected = "the log's time is behind")]
+fn the_log_s_time_keeps_up_beside_one_drifting_clock_and_one_absent_node() {
+    runnel_sim::simulate(DRIFTING + 610_008);
+}
+
 #[test]
 fn a_clock_that_drifts_while_its_node_is_cut_off_does_not_reach_the_log() {
     for before_cut in [0, 10].map(seconds) {

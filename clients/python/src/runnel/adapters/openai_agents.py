@@ -109,6 +109,14 @@ def _is_inline_content(item: Any) -> bool:
     return False
 
 
+def _request_of(agent: Agent[Any], input: object) -> str | None:
+    """A digest of what a run asks for, unless only running the agent would tell."""
+    if callable(agent.instructions) or agent.prompt or agent.handoffs or agent.mcp_servers:
+        return None
+    tools = [tool.name for tool in agent.tools]
+    return digest(repr([agent.name, agent.instructions, tools, agent.output_type, input]))
+
+
 async def run(
     agent: Agent[Any],
     turn: Turn,
@@ -133,9 +141,8 @@ async def run(
         run_config: This, `max_turns` and `hooks` go to the SDK's `Runner`.
     """
     start: Any = input_of(turn) if input is None else input
+    request = _request_of(agent, input) if context is None else None
     context = turn if context is None else context
-    instructions = agent.instructions if isinstance(agent.instructions, str) else None
-    request = digest(repr([agent.name, instructions, input]))
     async with Run(turn, "model", name, request) as own:
         steps = _Steps(turn, own)
         agent, config = steps.agent(agent), steps.config(run_config or RunConfig())
