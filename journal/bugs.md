@@ -862,3 +862,4 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [3006](3006-a-namesake-got-a-skipped-run-s-answer.md) An agent's namesake got a skipped run's answer.
 - [3007](3007-a-refused-client-hung-under-gevent.md) A blocking client with a bad argument hung under gevent.
 - [3008](3008-four-bugs-that-the-last-tests-left-open.md) Four bugs that the last tests left open.
+- [3009](3009-what-all-the-fixes-cost.md) What all the fixes since `a6452b6b` cost.
