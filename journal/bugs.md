@@ -863,3 +863,5 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [3007](3007-a-refused-client-hung-under-gevent.md) A blocking client with a bad argument hung under gevent.
 - [3008](3008-four-bugs-that-the-last-tests-left-open.md) Four bugs that the last tests left open.
 - [3009](3009-what-all-the-fixes-cost.md) What all the fixes since `a6452b6b` cost.
+- [3010](3010-a-salvaged-copy-lacks-what-a-transfer-passed-over.md) A salvaged copy lacks what its transfer passed over.
+- [3011](3011-a-node-dropped-an-empty-replica-early.md) A node dropped an empty replica before all voters knew of its move.
