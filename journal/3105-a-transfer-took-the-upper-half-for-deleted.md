@@ -9,6 +9,7 @@ if the space's latest record no longer keeps it. But after a split the space has
 
 **Fix.** If the space has given up a channel since the export began, a message that can't be found makes the transfer start again. With only this change the seed passes at `b62fb97b`, after one such start.
 
-**Not done.** It has not been shown with real processes. A copy that an earlier build has received in this way is not repaired.
+**Not done.** A copy that an earlier build has received in this way is not repaired.
 
 **Test.** `an_export_from_before_a_split_does_not_take_the_upper_half_for_deleted`. Without the fix, it passes over 984 messages and ends as whole.
+An independent test then showed it with real processes, as `a-transfer-takes-the-upper-half-for-deleted`: under a healthy status, one voter lacked 123 and 148 of 201 messages. With the fix that passes.

@@ -865,3 +865,5 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [3009](3009-what-all-the-fixes-cost.md) What all the fixes since `a6452b6b` cost.
 - [3010](3010-a-salvaged-copy-lacks-what-a-transfer-passed-over.md) A salvaged copy lacks what its transfer passed over.
 - [3011](3011-a-node-dropped-an-empty-replica-early.md) A node dropped an empty replica before all voters knew of its move.
+- [3012](3012-two-shards-never-began-to-serve.md) Two shards never began to serve.
+- [3013](3013-the-last-check-of-the-bug-round.md) The last check of the promises after the fixes.

@@ -113,6 +113,8 @@ async def main():
     await asyncio.sleep(0.3)
     cluster.kill(3)
     empty(cluster, 3)
+    # A node that has kept its copy helps to a majority only once it has room.
+    sh(f"rm -f {cluster.disk(1)}/junk")
     mend(), narrow()
     cluster.start(3)
     require(

@@ -387,3 +387,10 @@ fn a_node_that_has_missed_a_split_helps_the_lower_half_while_the_upper_is_out_of
 fn a_node_that_has_missed_splits_keeps_its_replica_until_all_voters_know_of_the_move() {
     runnel_sim::simulate(2_000_003_620_022);
 }
+
+/// This bug is open, and is among the known issues.
+#[test]
+#[should_panic(expected = "the cluster is stuck")]
+fn a_founder_that_has_never_served_helps_its_shards_after_another_is_lost() {
+    runnel_sim::simulate(6_000_003_620_040);
+}
