@@ -33,4 +33,4 @@ ready events for each consumer in place of polling. We keep all three. Its bugs 
 Keep values in a log and only keys in the LSM tree, and then the tree needs no log of its own, since the value log can
 be replayed. We take both. Its cost is garbage collection, which reads the old log and looks up every key. Nearly all
 of our messages are read and then age out together, so we keep a table of contents for each segment and usually drop
-a segment without reading it. See [storage](../docs/storage.md).
+a segment without reading it. See [storage](../docs/internals/storage.md).

@@ -5,7 +5,7 @@
 The broker, its client and its checkers grew up together, and could share a misunderstanding. And no test on one machine
 cuts the power: a killed process keeps its page cache.
 
-So someone who had read none of that code listed [what is promised](../audit/README.md), and wrote a second client, recorder
+So someone who had read none of that code listed [what is promised](../tests/audit/README.md), and wrote a second client, recorder
 and judge in Python from the documents and the `.proto` files. **No run showed a broken promise.**
 
 ## On one machine
@@ -96,5 +96,5 @@ The last two changed only the plants. Both records were judged again, not run ag
 
 ## What it does not show
 
-The audit's page lists [what it does not check](../audit/README.md#what-is-promised-and-not-checked). Its faults come one after
+The audit's page lists [what it does not check](../tests/audit/README.md#what-is-promised-and-not-checked). Its faults come one after
 another, at about 1,400 sends a second. Its test of promise 9 finds a blocked channel, and not a slightly slower one.

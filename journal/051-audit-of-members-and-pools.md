@@ -3,7 +3,7 @@
 ## The problem
 
 Since [the first audit](050-audit.md), nodes had learned to join, drain and be healed, and there were pools and salvage. Someone who
-had read none of that code listed [the new promises](../audit/README.md), and added two acts and a load of pools.
+had read none of that code listed [the new promises](../tests/audit/README.md), and added two acts and a load of pools.
 
 **No run lost, repeated or reordered a message, outside what a salvage is allowed. Three other promises were broken.**
 
@@ -70,4 +70,4 @@ A salvage of three nodes plants only 12, since it leaves no shard whole.
 ## What it does not show
 
 Outages are judged at 4 s, so it says nothing of the 200 ms of a rolling restart. No power was cut, and all clocks were one.
-The load is about 1,600 sends a second. The audit's page lists [the rest](../audit/README.md#what-is-promised-and-not-checked).
+The load is about 1,600 sends a second. The audit's page lists [the rest](../tests/audit/README.md#what-is-promised-and-not-checked).

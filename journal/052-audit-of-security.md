@@ -3,7 +3,7 @@
 ## The problem
 
 The cluster had gained TLS, tokens, limits, metrics and a console. Someone who had read none of that code listed
-[their promises](../audit/README.md#security-limits-and-monitoring), and added the act `secured`.
+[their promises](../tests/audit/README.md#security-limits-and-monitoring), and added the act `secured`.
 
 **No caller reached a channel without the right to it, and no secret was logged. One promise about limits was broken.**
 
@@ -52,4 +52,4 @@ The protocol between nodes is not documented. The audit listens to a real node's
 ## What it does not show
 
 The floods are one Python process's, and a stall of under 4 s passes. Logs are searched for the bodies that are marked, not the random ones.
-The audit's page lists [the rest](../audit/README.md#what-is-promised-and-not-checked).
+The audit's page lists [the rest](../tests/audit/README.md#what-is-promised-and-not-checked).

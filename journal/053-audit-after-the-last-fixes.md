@@ -45,4 +45,4 @@ Five runs side by side at **2bf604f**, each made once, with no change to the aud
 ## What it does not show
 
 No power was cut, all clocks were one, and members changed only without TLS and tokens. The audit's page lists
-[the rest](../audit/README.md#what-is-promised-and-not-checked).
+[the rest](../tests/audit/README.md#what-is-promised-and-not-checked).

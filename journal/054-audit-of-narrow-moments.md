@@ -15,7 +15,7 @@ One run of `audit/run --act members --nodes 6` broke "no node finds fault with a
 | 6.68 | Node 5 refuses, and the client reads that at 6.70. |
 
 So the filter fell between TCP's handshake and `Hello`. TCP tries again after about 0.2, 0.6, 1.4 and 3 s: the third try met the filter, and the
-fourth was too late. [Security](../docs/overload.md#limits-on-connections) promises just this refusal. The record named neither the
+fourth was too late. [Security](../docs/operate/overload.md#limits-on-connections) promises just this refusal. The record named neither the
 client nor the packets, so this is an inference. A filter set at that point on purpose, for 2.27 s, gave the same `fatal` twice in two tries; one of 1.2 s gave none.
 
 | The new rule could excuse | But |

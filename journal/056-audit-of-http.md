@@ -1,7 +1,7 @@
 # The audit of HTTP
 
 HTTP brought promises of its own: a repeat is another call unless it names a producer, a hold lives in an offset, and a TTL must spare what is unread.
-The act `http` was written from `docs/` alone. [Its table](../audit/README.md#http) lists each promise and its rule.
+The act `http` was written from `docs/` alone. [Its table](../tests/audit/README.md#http) lists each promise and its rule.
 
 | Choice | Why |
 |---|---|

@@ -28,7 +28,7 @@ a message fell from 33 to 13, and its CPU rose only from 1.19 cores to 1.38. Wha
 
 40 nodes had carried 6.0 times what 5 do, for a target of 6.4. So we ran `scaling` again at `8dc4678`, on 40 and on 5 machines at once, with steps
 of 8 s from 5,000 to 9,000 messages a second for each node. Each row is one run. Gathering and the threads were changed by a line or two that were
-never committed, and the priority with `renice`. No send failed. The reports are in [`results/machines/limit`](../results/machines/limit).
+never committed, and the priority with `renice`. No send failed. The reports are in [`results/machines/limit`](../bench/results/machines/limit).
 
 | | Machines with the load | 40 nodes: p99 in ms at 5,000, 6,000, 7,000 | 5 nodes: the same | 40 nodes: packets for a message at 6,000 | 40 carry | 5 carry |
 |---|---|---|---|---|---|---|

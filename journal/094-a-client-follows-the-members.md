@@ -24,5 +24,5 @@ A node is who its `Welcome` says, so any address that answers is as good as anot
 A client that is away while every address that it knows goes out of use is lost, and its calls are refused with `UNAVAILABLE`.
 A name that always leads to some member, given as a server, covers that.
 
-The rules are in [protocol.md](../docs/protocol.md#when-members-change), and the cases in
+The rules are in [protocol.md](../docs/reference/protocol.md#when-members-change), and the cases in
 [`members.rs`](../crates/client-core/tests/machine/members.rs).

@@ -1,6 +1,6 @@
 # The eighth check of the promises
 
-**The problem.** The newer column of [the list](../audit/PROMISES.md) described aaa8069, and 35 commits had followed.
+**The problem.** The newer column of [the list](../tests/audit/PROMISES.md) described aaa8069, and 35 commits had followed.
 
 **The choice.** The runs used a release build of d74fd13, on 32 shared cores at a load of 90 to 190. No run under random faults lost, repeated or reordered a message. They found one outage and three wrong tests.
 

@@ -19,4 +19,4 @@ That also mends a sibling: a stop took the last room and met an outage before it
 | Commit without settling if the limit refuses | The stopped turn would show as `failed` for good. That is entry 1025's bug, and a wrong answer is worse than a wait. |
 | Commit, and settle in the room that this makes | Readers would show `failed` and then `stopped`, and a final status must not change. Another sender can also take that room. |
 | Append a tentative stop and its `unread` together | A token that cannot read does not know the position to require. |
-| Give the holder of a parked channel a borrower's headroom, and settle as the producer `loan` | It should work. But each replica checks the limit as it applies the entry, so an earlier release would refuse what this one stores. [That needs new versions](../docs/versions.md#changing-a-format) of the disk format and of the protocol between nodes, which is much for a wait that an operator can end. |
+| Give the holder of a parked channel a borrower's headroom, and settle as the producer `loan` | It should work. But each replica checks the limit as it applies the entry, so an earlier release would refuse what this one stores. [That needs new versions](../docs/internals/versions.md#changing-a-format) of the disk format and of the protocol between nodes, which is much for a wait that an operator can end. |

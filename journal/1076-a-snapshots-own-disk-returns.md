@@ -10,6 +10,6 @@ or it stops as `replaced`. It should stop as `undone`. The tester could not make
 **What lost.** To count any later mark, as for what other nodes have heard. A source that crashes before its run's name is durable has a later mark too, and would stop for good.
 But a mark stands still until a run begins, so that source's disk ends either just where the salvage says, or in a later run. If the original disk has served in a later run, that run has a twin, which proves the fork already.
 
-**Cost.** A greeting has one more field, and no disk stores it. The versions stay at 5, by rule 2 of [the versions](../docs/versions.md#changing-a-format): a node that ignores it behaves as before.
+**Cost.** A greeting has one more field, and no disk stores it. The versions stay at 5, by rule 2 of [the versions](../docs/internals/versions.md#changing-a-format): a node that ignores it behaves as before.
 
 **Tests.** The case passes. `history::tests::a_salvage_undoes_the_disk_of_its_snapshot_but_not_a_source_that_crashed_before_it_noted_its_run` has the mutants `snapshot-s-own-disk-gets-links` and `crashed-source-passes-for-undone`.

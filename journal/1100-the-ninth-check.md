@@ -1,6 +1,6 @@
 # The ninth check of the promises
 
-**The problem.** The newer column of [the list](../audit/PROMISES.md) described d74fd13, and 75 commits had followed.
+**The problem.** The newer column of [the list](../tests/audit/PROMISES.md) described d74fd13, and 75 commits had followed.
 
 **The choice.** The runs used a release build of 9fadbe5, on 32 shared cores at a load of 10 to 140. No run under random faults lost, repeated or reordered a message. Two faults kept shards waiting for over 10 s.
 

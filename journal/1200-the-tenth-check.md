@@ -1,6 +1,6 @@
 # The tenth check of the promises
 
-**The problem.** The newer column of [the list](../audit/PROMISES.md) described 9fadbe5, and many fixes had followed.
+**The problem.** The newer column of [the list](../tests/audit/PROMISES.md) described 9fadbe5, and many fixes had followed.
 
 **The choice.** The column now describes 0e1486e. Fixes were still arriving, so the runs used four release builds, each with its own commit's clients. They shared 32 cores at a load of 30 to 155.
 No run under random faults lost, repeated or reordered a message. Four runs failed, and one open case does not judge its bug.

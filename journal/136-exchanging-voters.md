@@ -42,4 +42,4 @@ plain voters it kept three. Going straight to B, C and D is not safe: C and D ar
 
 Three kinds of entry and two fields of the summary are new. Format 2 is that of the first release, which this is part of, so it keeps its
 number, as it did for `Salvage`, and `formats.rs` pins the new bytes. An earlier build can't read such an entry and stops, but would take a summary
-for one with plain voters: the two must not run in one cluster while shards move. After a release, this would have needed [everyone's consent](../docs/versions.md#changing-a-format).
+for one with plain voters: the two must not run in one cluster while shards move. After a release, this would have needed [everyone's consent](../docs/internals/versions.md#changing-a-format).

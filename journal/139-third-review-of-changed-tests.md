@@ -53,7 +53,7 @@ The history since `662abb2` has no other change to a fault test but additions. T
 | `cf92800` | Leases are exempt from the rule for absent holders, and the simulator has a model | The system was changed. | **Nearly.** With the model any call that was awaited could outlive its deadline by 30 s. Now only a follow may, by its own wait. Older seeds have no lease and no model. |
 | `cf92800` | Two corrections of the new model, before it landed | Yes, [by its author's account](159-the-log-as-the-order.md). The seven seeds were not traced again. | There was no earlier rule. |
 | `521e9bc` | The log's time is compared with a call's first coming, not its retry | Yes: an entry may be from the first try. | **It was not.** Where the first try was lost with its leader, the next leader's clock could be behind by the whole failover. Now it is the first try in the entry's own term. Seeds 4,000,000 to 4,002,999 pass. |
-| `ea57fd3`, `8e0d547` | The new act `http` allows `EPOCH_BEGUN_LATE` with a cause, and its writer repeats it | Yes: it followed a sentence that [the table of verdicts](../docs/protocol.md#appends) contradicts. | Yes. It is still a violation in epoch 0, at `seq` 0, and once an append of that epoch has been answered. |
+| `ea57fd3`, `8e0d547` | The new act `http` allows `EPOCH_BEGUN_LATE` with a cause, and its writer repeats it | Yes: it followed a sentence that [the table of verdicts](../docs/reference/protocol.md#appends) contradicts. | Yes. It is still a violation in epoch 0, at `seq` 0, and once an append of that epoch has been answered. |
 | `8e0d547` | A plant picks only streams that are read back | Yes. | Yes. No rule changed, and it must still be caught. |
 | `d5e1d7e` | The published clients across a killed leader, reworked before the first commit | Yes: the client does reconnect. | For readers, yes: the last word waits for the kill, and all 300 are compared in order. **For the producer it was luck** whether an append was repeated. Now the answer to a stored one is lost with the leader, and its repeat must get 204. A repeat without the producer's headers fails the test. |
 

@@ -10,7 +10,7 @@ scripts/plot                                                   # draws the plots
 ```
 
 Every message is synced on 2 of 3 nodes before it is delivered, and is then committed. Every answer is checked, and no run on this
-page broke a promise. Waits run from a send's scheduled time. [Benchmarks](../docs/benchmarks.md) defines each figure.
+page broke a promise. Waits run from a send's scheduled time. [Benchmarks](../docs/reference/benchmarks.md) defines each figure.
 
 **"Resident for a channel replica" understates what a channel in use costs.** That figure, and its target of 256 B, divide the nodes' memory by all live
 channels, although 1.44M of the 2.64M are idle and not in memory. Divided by the records that are in memory, `dense` uses about 580 B for each.
@@ -114,7 +114,7 @@ runnel bench scenarios/tidewell.toml --set measure=45s --set read_back.untouched
 ```
 
 The two commits ran alternately on EPYC, each with its own generator and defaults, and without TLS. The figures are in
-[`results/tidewell-commits.json`](../results/tidewell-commits.json).
+[`results/tidewell-commits.json`](../bench/results/tidewell-commits.json).
 
 | | Target | Before, `ad085bd` | After, `949a11a` |
 |---|---|---|---|
@@ -151,7 +151,7 @@ its shards. Each second's p99 stayed at 16 to 33 ms, but for two seconds of abou
 ## While the cluster changes
 
 Tidewell's peak on EPYC, with 120 shards. No send failed in any run. Bold is a miss, or worse than we would like. The figures are in
-[`results/membership.json`](../results/membership.json).
+[`results/membership.json`](../bench/results/membership.json).
 
 | Scenario | | Target | Reached |
 |---|---|---|---|
@@ -175,7 +175,7 @@ After growing, each of the 12 nodes had 30 replicas, led 10, and used 0.69 to 0.
 
 ### Since joint consensus and quiet nodes
 
-One run each, on Xeon at `049d80c`, with no violation. The reports are in [`results/faults-since-streams.json`](../results/faults-since-streams.json).
+One run each, on Xeon at `049d80c`, with no violation. The reports are in [`results/faults-since-streams.json`](../bench/results/faults-since-streams.json).
 
 | Scenario | Longest stall | Worst-window p99 |
 |---|---|---|
@@ -186,10 +186,10 @@ One run each, on Xeon at `049d80c`, with no violation. The reports are in [`resu
 
 ## On separate machines
 
-Each node has a virtual EPYC machine of its own, in one of three zones, and the load comes from [further machines](../docs/benchmarks.md#several-machines).
+Each node has a virtual EPYC machine of its own, in one of three zones, and the load comes from [further machines](../docs/reference/benchmarks.md#several-machines).
 A round trip between them takes 1 to 2 ms. Their traffic goes through tunnels that run on their own cores, which costs far more than
 a real network, and their hosts take different shares away. The builds are from `ac41639` to `1ce2af2`, and the reports are in
-[`results/machines`](../results/machines). Bold is a miss.
+[`results/machines`](../bench/results/machines). Bold is a miss.
 
 | | Target | Reached |
 |---|---|---|
@@ -334,7 +334,7 @@ At 400k a second `capacity` still delivers, with a p99 of 397 ms. Beyond that it
 runnel bench scenarios/dense.toml --set measure=60s --set read_back.untouched=0.01 --set read_back.replayed=0.01 --json
 ```
 
-The two commits ran alternately on EPYC, each with its own generator. The figures are in [`results/dense-streams.json`](../results/dense-streams.json).
+The two commits ran alternately on EPYC, each with its own generator. The figures are in [`results/dense-streams.json`](../bench/results/dense-streams.json).
 
 | | Target | Before, `662abb2` | After, `5535e10` |
 |---|---|---|---|
@@ -378,7 +378,7 @@ runnel bench scenarios/dense-tls.toml --set measure=40s --set read_back.untouche
 ```
 
 `dense`, `dense-tls` and `dense-console` at `74ef63b` on EPYC, in three rounds, each in another order. The host took no cores, and there was no election.
-The figures are in [`results/dense-tls-console.json`](../results/dense-tls-console.json). Bold is beyond the target, which is that of plain `dense`.
+The figures are in [`results/dense-tls-console.json`](../bench/results/dense-tls-console.json). Bold is beyond the target, which is that of plain `dense`.
 
 | | Target | `dense` | With TLS | With ten consoles, and scraped each second |
 |---|---|---|---|---|
@@ -401,7 +401,7 @@ With it the nodes had 53 MiB more. No channel of `dense` lags, so the search for
 for case in own shared stalled; do runnel bench readers $case --json; done
 ```
 
-15,000 [event streams](../docs/benchmarks.md#readers-over-http) on one node of three, over HTTP/1.1 without TLS, for 40 s. One run each, on Xeon at `5535e10`, with no violation.
+15,000 [event streams](../docs/reference/benchmarks.md#readers-over-http) on one node of three, over HTTP/1.1 without TLS, for 40 s. One run each, on Xeon at `5535e10`, with no violation.
 
 | | A channel each | All on one channel | 500 stop reading |
 |---|---|---|---|
@@ -460,7 +460,7 @@ it had 409 B resident for a channel replica, Redis 1,433 and NATS 5,275.
 lower p99 at 20,000 and 30,000 (18 and 28 ms against 33 and 36). On 22 cores its CPU is about Runnel's.
 
 **Where they are let off lightly.** Their channels are never born, moved or expired, nothing fences a holder, and this Redis can't fail
-over. [The comparison's page](../compare/README.md) has the whole list.
+over. [The comparison's page](../bench/compare/README.md) has the whole list.
 
 ## The TypeScript client
 
@@ -502,16 +502,16 @@ An earlier commit took up to 14.0% when the machine was busiest. At the low rate
 
 ![CPU and memory against channels](../docs/plots/channels.svg)
 
-The plot is of `070657c`, on a faster host and before the work on quiet nodes. The `idle` figures are in [`results/quiet.json`](../results/quiet.json). Its two sizes ran side by side,
+The plot is of `070657c`, on a faster host and before the work on quiet nodes. The `idle` figures are in [`results/quiet.json`](../bench/results/quiet.json). Its two sizes ran side by side,
 each with 11 cores for the nodes.
 
 **`dormant`** holds 33 GiB, which is more than a Small machine's disk. So each node had an EPYC machine of 4 cores, and the load one of 8, with tunnels between
 them as [above](#on-separate-machines). Its waits can't be compared with those on one machine. The run that missed had two bad spells, in which the host
 took 2 to 3 cores from the load's machine. While preloading, each run had 99 to 2,020 sends refused or unknown, which were sent again. The reports are in
-[`results/machines`](../results/machines). For the cold run the nodes' files were dropped by hand, in the first measured second.
+[`results/machines`](../bench/results/machines). For the cold run the nodes' files were dropped by hand, in the first measured second.
 
-**`churn`** has had more tombstones since [pools](../docs/storage.md#the-index) came. We take them to be of unread keys: a checkpoint lists a channel that is unread at that moment, and the
-next strikes it out. The runs are in [`results/churn-small.json`](../results/churn-small.json). Their generator used 1.7 to 1.9 of its 2 cores.
+**`churn`** has had more tombstones since [pools](../docs/internals/storage.md#the-index) came. We take them to be of unread keys: a checkpoint lists a channel that is unread at that moment, and the
+next strikes it out. The runs are in [`results/churn-small.json`](../bench/results/churn-small.json). Their generator used 1.7 to 1.9 of its 2 cores.
 
 **A restart** depends on how much log the last checkpoint left and on how busy the other nodes are, and
 [not on uptime](076-what-a-restart-waits-for.md). Single ones differ by up to a factor of two, so add `faults` to the scenario
@@ -534,7 +534,7 @@ to 313 B for each commit, and with 50M to 308 B (an earlier commit), the sends' 
 ### An hour's soak
 
 20,000 messages a second with churn, on two Small machines at once: first at `662abb2`, then at `aad163f`. The target is a last third within 10% of the
-middle one. Each cell is the middle third, then the last. The figures are in [`results/soak-commits.json`](../results/soak-commits.json).
+middle one. Each cell is the middle third, then the last. The figures are in [`results/soak-commits.json`](../bench/results/soak-commits.json).
 
 | | `662abb2`, seed 1 | Seed 2 | **`aad163f`**, seed 1 | Seed 2 |
 |---|---|---|---|---|

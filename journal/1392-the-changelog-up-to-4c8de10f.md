@@ -158,7 +158,7 @@ This is the list as it was.
 - A `fail` after the commit of a parked message is refused. It used to count against the next message, which an operator could then skip untried.
 - A Claude session store refuses the rest of an expired or deleted session even after a new one has begun under its key, and after its own `delete`.
 - Sends, stops and starts of turns get in although other records keep coming, and a send that cannot is refused with `OVERLOADED` after 10 s. A skipped turn stays `failed` after any client's stop.
-  The [records](../docs/turns.md#records) have new fields for this, so upgrade the servers that answer turns first.
+  The [records](../docs/build/turns.md#records) have new fields for this, so upgrade the servers that answer turns first.
 - A running turn whose records have all been skipped ends at a server's next sweep, even if none of its readers may send.
 - An A2A subscription fails if a shorter `history` has taken events that it should give, instead of leaving them out.
 - The `problem` event that answers a reconnect repeats its `Last-Event-ID`, so that an `EventSource` keeps its offset.

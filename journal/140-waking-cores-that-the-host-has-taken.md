@@ -23,7 +23,7 @@ threads that apply, which hardly run at this rate.
 The host comes and goes within seconds, so whole runs can't be compared. In `790a653` a running node takes its options from the file that `RUNNEL_TRIAL` names.
 We switched them every 4 or 5 s, in shuffled order, so that each figure in the table has at least three turns. [`scripts/stall-cores`](../scripts/stall-cores) is the
 disturbance: a share of all wakings lose 1 ms on average. The table leaves out the seconds in which the real host took over 0.15 cores.
-[`results/soak-trials.json`](../results/soak-trials.json) has those too. Commas part the runs, all on one 8-core machine.
+[`results/soak-trials.json`](../bench/results/soak-trials.json) has those too. Commas part the runs, all on one 8-core machine.
 
 | | Cores, calm | p99, calm | With a tenth stalled | With a fifth |
 |---|---|---|---|---|

@@ -22,7 +22,7 @@ Only the chosen options were built. [The two schedulers](1440-free-running-worke
 
 ## The policy
 
-[The threads' page](../docs/threads.md#how-many-there-are) has its rules.
+[The threads' page](../docs/internals/threads.md#how-many-there-are) has its rules.
 
 My wrong guess was that a worker's busy time measures its load. It does not, because a worker with time to spare makes smaller batches. With an interval
 of 0.5 ms for each busy core and no spacing of steps, three nodes used **11 cores for 200,000 messages a second**, and 18 for 500,000. One engine had needed 5.6 for 200,000.

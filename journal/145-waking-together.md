@@ -21,7 +21,7 @@ With 12k channels, at the same time on a busy machine, 20 s each:
 | All but the clients' part, as if their clocks were far apart | 73 | 0.26 |
 | All | 46 | 0.18 |
 
-On a machine of its own, [in turn](../results/quiet.json):
+On a machine of its own, [in turn](../bench/results/quiet.json):
 
 | | Before, `86aed46` | After, `fac9078` |
 |---|---|---|

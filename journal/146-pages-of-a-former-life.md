@@ -22,6 +22,6 @@ In `dense` with a `history` of 2 s, where the log writes 110 MiB/s into recycled
 
 ## What is left
 
-In the [six later runs](../results/quiet.json) with 12M channels no file happened to be recycled, and the old code too was within 10% of its runs with 12k. The new one was charged 106, 108 and 94 KiB/s,
+In the [six later runs](../bench/results/quiet.json) with 12M channels no file happened to be recycled, and the old code too was within 10% of its runs with 12k. The new one was charged 106, 108 and 94 KiB/s,
 against 156, 138 and 98 with 12k. All have the same 480 entries, but in 600 to 1,542 syncs, each of which costs at least a page. So two pairs of three differ by more than the target's 20%,
 with the larger cluster the cheaper. We left the round of entries where it is.

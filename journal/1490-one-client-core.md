@@ -9,7 +9,7 @@ and the second for them (`Config::borrow_timeout`).
 
 ## The interface
 
-[The client core](../docs/client-core.md) describes it. The alternatives here were reasoned about, and not built.
+[The client core](../docs/internals/client-core.md) describes it. The alternatives here were reasoned about, and not built.
 
 - **Fixed heads for tokens, protobuf for the rest.** A head is one `struct` call in Python and a few `DataView` calls in TypeScript, with no
   `bigint`. A record for every call would have declared `runnel.proto` a second time, and the hosts need protobuf anyway for their public types.

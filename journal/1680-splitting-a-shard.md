@@ -1,6 +1,6 @@
 # 1680. Splitting a shard
 
-A cluster kept the shards that it was founded with, which capped its size and left a hot shard on one core. [Splits](../docs/splits.md) remove that.
+A cluster kept the shards that it was founded with, which capped its size and left a hot shard on one core. [Splits](../docs/operate/splits.md) remove that.
 
 ## Decisions
 

@@ -23,4 +23,4 @@ These options were reasoned about, and not measured. The Durable Streams conform
 every recorded seed does. A test with real processes races eight writers through the death of their leader instead.
 
 No version was raised, because none has been released. A node built before this change ignores `expected_last`, and can't read a log
-entry that has it. After a release, such a field would need the steps in [versions.md](../docs/versions.md#changing-a-format).
+entry that has it. After a release, such a field would need the steps in [versions.md](../docs/internals/versions.md#changing-a-format).

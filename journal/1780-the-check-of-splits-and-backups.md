@@ -1,7 +1,7 @@
 # The check of splits, online backups and quotas
 
 **Problem.** Since `a771935f`, sends are applied in place, reclaiming goes by checkpoints, a busy log writes no filler, and there are splits, online backups, quotas and overload control.
-These were written side by side, and no test had them meet. Someone who wrote none of them listed their promises (D108 onwards in [the list](../audit/PROMISES.md)), and checked them.
+These were written side by side, and no test had them meet. Someone who wrote none of them listed their promises (D108 onwards in [the list](../tests/audit/PROMISES.md)), and checked them.
 
 ## How
 

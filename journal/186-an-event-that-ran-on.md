@@ -4,7 +4,7 @@
 sent something wrong, or the test expected something that is not promised.
 
 **What we found.** The test was wrong. It takes whole events until it has 500 messages, wakes a second reader, and then takes the other 1,500. It compared
-the first part with exactly 0 to 499, and so required an event to end there. But [a `data` event has one or more messages](../docs/http.md), and a reader
+the first part with exactly 0 to 499, and so required an event to end there. But [a `data` event has one or more messages](../docs/build/http.md), and a reader
 that is briefly behind gets all that fit in 64 KiB, which is three of this size. On an idle machine the reader keeps up, and each event has one.
 
 To confirm this, we changed the writer for one experiment to send three messages at a time. The old test then failed in the same way, with messages 0 to 500 in

@@ -42,7 +42,7 @@ But the waits of seconds are also Runnel's own: it leaves leaders on a machine t
 
 Six nodes had `--scale 0.15` and 5 machines for the load. Forty had 30, and lost nodes 28 to 40. All were virtual machines of 4 cores on shared hosts, whose processors may differ by a factor of 2.
 Their traffic went through tunnels with a round trip of about 2 ms, which took about one of each machine's own cores. The nodes were plain release builds with TLS and default settings, automatic splits included, and without access tokens.
-`history` was 10 s. The zone was cut off and then lost its unsynced writes, so it failed silently. It came back after 19 s. The reports are in [`results/machines/tokens`](../results/machines/tokens).
+`history` was 10 s. The zone was cut off and then lost its unsynced writes, so it failed silently. It came back after 19 s. The reports are in [`results/machines/tokens`](../bench/results/machines/tokens).
 
 ### Before the cut: the first 33 s
 

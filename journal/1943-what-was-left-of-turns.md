@@ -20,6 +20,6 @@ No seed made an append with `effects`. The seeds from 47,000,000 on now do, so t
 The first 700 ended 562 pauses, and made 2,032 suspensions, 3,528 commits and 1,724 trims. They found no bug in the broker. The simulator was wrong twice:
 
 - Ten of 100 seeds failed because the audit of deliveries did not know that a `wake` ends a holder's suspension. It still requires an operator's to last.
-- 22 of 700 failed because the model gave a waking append headroom in every topic. [Only one whose `history` is never](../docs/limits.md#limits-of-a-topic) has any.
+- 22 of 700 failed because the model gave a waking append headroom in every topic. [Only one whose `history` is never](../docs/reference/limits.md#limits-of-a-topic) has any.
 
 No seed has a topic that holds turns, so the record of a skip, and a borrower's freedom from limits there, are tested only against real processes.

@@ -1,7 +1,7 @@
 # The audit of pipelines, copies, quick failovers and full disks
 
-Since 04d0cee the documents have gained promises that [the black-box audit](../audit) did not check. Their list, and how each is now checked, is in
-[the audit's README](../audit/README.md#failovers-overload-and-full-disks), and so is what is still unchecked. The auditor read the contract, the documents and the
+Since 04d0cee the documents have gained promises that [the black-box audit](../tests/audit) did not check. Their list, and how each is now checked, is in
+[the audit's README](../tests/audit/README.md#failovers-overload-and-full-disks), and so is what is still unchecked. The auditor read the contract, the documents and the
 `.proto` files, and neither the broker nor the clients.
 
 ## The choice

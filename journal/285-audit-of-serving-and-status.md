@@ -1,7 +1,7 @@
 # The audit of serving and status during faults
 
-Since fd7dbb7 the documents have gained promises that [the black-box audit](../audit) did not check. The auditor read the contract, the documents and the `.proto`
-files, and neither the broker nor the clients. [The audit's README](../audit/README.md#serving-and-status-during-faults) has each promise with its check.
+Since fd7dbb7 the documents have gained promises that [the black-box audit](../tests/audit) did not check. The auditor read the contract, the documents and the `.proto`
+files, and neither the broker nor the clients. [The audit's README](../tests/audit/README.md#serving-and-status-during-faults) has each promise with its check.
 
 | New promise | Act |
 |---|---|
@@ -62,7 +62,7 @@ When deaths became attempts, an existing rule had come to excuse a loan for good
 
 ## What was not checked
 
-[The README](../audit/README.md#what-is-promised-and-not-checked) has the whole list. These are the most important:
+[The README](../tests/audit/README.md#what-is-promised-and-not-checked) has the whole list. These are the most important:
 
 - Slow links, disks that hang, `EIO` and real losses of power, and the status of a stopped shard that is idle.
 - Relays with TLS, for the HTTP layer, and for stale DNS.

@@ -72,7 +72,7 @@ Two smaller gaps remain. `runnel channel list` shows that a channel is parked on
 
 | What happened | What the documents now say |
 |---|---|
-| The guide said to run `runnel channel skip`, but not that it needs a position and `--topic turns`. Without the topic, `inspect` said that the channel did not exist, and `skip` answered `NOTHING_UNREAD`. | [A poison message](../docs/turns.md#a-poison-message) gives the operator's commands. |
+| The guide said to run `runnel channel skip`, but not that it needs a position and `--topic turns`. Without the topic, `inspect` said that the channel did not exist, and `skip` answered `NOTHING_UNREAD`. | [A poison message](../docs/build/turns.md#a-poison-message) gives the operator's commands. |
 | "Tried on four servers" did not make it plain that a fleet of four would die unless something restarts it. | That section says so, and how to lower the number to three. |
 | In one browser, the sixth tab's message was never answered and the seventh tab did not load. | Browsers open six HTTP/1.1 connections to a host, so serve HTTP/2. That remedy was not tried. |
 | It was not said what a postponement does with the text so far, or whether `resume()` may be called in a first attempt. | Both are described. |

@@ -19,7 +19,7 @@ nothing on the disk could say whether the batch had ever been whole.
 header reach the disk only over durable filler or behind a durable body. A crash leaves each sector old or new, so an unfinished batch still has
 filler in it, and one without any was once whole. The evidence is the batch's own sync, so there is no window before the acknowledgment.
 A segment's closing filler is zeroed once the next segment is durable, and `log/empty` stands in for a log without batches, so a lost file shows too.
-[Storage](../docs/storage.md#writing-a-batch) has the details. The guarantees no longer except damage from what is noticed.
+[Storage](../docs/internals/storage.md#writing-a-batch) has the details. The guarantees no longer except damage from what is noticed.
 
 **Tests.** `log::no_harm_to_a_batch_passes_for_a_torn_tail_from_the_moment_that_it_is_reported_as_synced` and its neighbours in the store, and
 `damage::damage_to_the_last_batch_loses_no_acknowledged_message_although_no_witness_remembers_it` in the simulator. The simulator used to withhold

@@ -6,7 +6,7 @@
 checksum and could not be decoded then counted as damage.
 
 **Fix.** The disk format and the protocol between nodes are now 3, so such a folder is refused before anything in it is touched. Whatever is intact and can't be
-decoded stops the node, and nothing is set aside. A test [pins the source of every format](../docs/versions.md#changing-a-format) to its version.
+decoded stops the node, and nothing is set aside. A test [pins the source of every format](../docs/internals/versions.md#changing-a-format) to its version.
 
 **Tests.** `versions::a_folder_of_an_earlier_format_is_refused`, `an_intact_session_that_cannot_be_read_is_no_reason_for_distrust`,
 `an_intact_entry_that_cannot_be_read_is_not_damage`, and `no_format_changes_without_its_version`.

@@ -15,5 +15,5 @@ The guarantees allow the clock's whole error. The judge now allows that eighth, 
 The real prune would not have happened, since it waits until every replica has applied what it has seen. The simulator's did not wait. It now leaves the bucket alone while a shard has two leaders, which is still less than the real one waits for.
 The assertion holds again for every node that leads. One that has stepped down has dropped its reads.
 
-**A fifth, 6000015600043: a pool does not get what a lease has left.** The channel had had two deaths, so its next loan was a last attempt, which [runs alone](../docs/pools.md#when-a-worker-dies). It was offered every 0.2 s, but the script's only worker never finished its other loans.
+**A fifth, 6000015600043: a pool does not get what a lease has left.** The channel had had two deaths, so its next loan was a last attempt, which [runs alone](../docs/build/pools.md#when-a-worker-dies). It was offered every 0.2 s, but the script's only worker never finished its other loans.
 If only such channels are left when the leases have lapsed, that worker now lets go of its loans. The time limit is the same.

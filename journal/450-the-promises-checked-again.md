@@ -1,6 +1,6 @@
 # The promises, checked again
 
-**The problem.** At b01cabf, 48 of [128 promises](../audit/PROMISES.md) were broken, and the black-box runs had found only 14. They lacked whole kinds of request and fault.
+**The problem.** At b01cabf, 48 of [128 promises](../tests/audit/PROMISES.md) were broken, and the black-box runs had found only 14. They lacked whole kinds of request and fault.
 
 **The choice.** `aimed-faults` adds those kinds as seven modes, beside the load and rules of `overlapping-faults`, whose own seeds stay as they were. Against b01cabf,
 each mode found the bug that it aims at. `full` did so only after its consumers were given longer, and its restarts were moved to the end, because a restart makes room.

@@ -15,7 +15,7 @@ Somebody who wrote none of these changes read them at `b757f89`. **Nothing was b
 | A repair without room ([480](480-set-aside-data-beside-one-copy.md)) | Yes. It required deleting what could be the only good copy. | Yes. Its disk and backlog are the same, and a new test keeps the dead node. |
 | Two tests end a lease without `delete` ([500](500-the-attack-on-limits-and-clocks.md)) | Yes. They required the bug. | Yes. They assert the same counts, and a new test keeps a lease through deletes. |
 | Slices of 10,000 items ([411](411-frames-that-stalled-a-node.md)) | No. The constant has changed. | The unit test is. **`bounds::frames_that_are_postponed_…` is not:** its 10,000 sends now fit in one slice, so it needs more. |
-| Version 2 of the client protocol | No. | Yes, since a version on each side is still refused. But a client of version 1 would still be right, and [the rules](../docs/versions.md#changing-a-format) say to keep speaking it. |
+| Version 2 of the client protocol | No. | Yes, since a version on each side is still refused. But a client of version 1 would still be right, and [the rules](../docs/internals/versions.md#changing-a-format) say to keep speaking it. |
 
 Afterwards `is_late_fail` was removed, and the test of postponed frames got 12,000 sends. Version 1 of the client protocol stays refused. Clients of two different
 protocols have used that number, and the earlier ones keep neither the order of pipelined sends nor isolated loans.

@@ -1,6 +1,6 @@
 # Stopped shards that no metric counted
 
-**How it showed.** Once, on an overloaded machine, `runnel_stopped_shards` was 0 on every node while shards had stopped (C33 in [the list](../audit/PROMISES.md)). The simulator now
+**How it showed.** Once, on an overloaded machine, `runnel_stopped_shards` was 0 on every node while shards had stopped (C33 in [the list](../tests/audit/PROMISES.md)). The simulator now
 requires that some node's metrics count a shard whenever status has called one stopped for 10 s. Four of the first thousand seeds with lasting faults failed that.
 
 **Cause.** A node that lacked witnesses was not trusted to know whether its shards had leaders. If every node lacked them while all heard each other, as when witnesses are

@@ -6,7 +6,7 @@
 
 **Fix.** Each node counts what every subject has lately stored through its leaders. A subject may have eight times the room that is left, so the one that has stored most stops first,
 and the others' shares stay as they were then. Beats carry each disk's share, and a shard goes by the second largest, since it needs room on two. The HTTP server names its caller in the new
-field `on_behalf_of`. [The security guide](../docs/overload.md#shares-of-the-disks) has the rules.
+field `on_behalf_of`. [The security guide](../docs/operate/overload.md#shares-of-the-disks) has the rules.
 
 | What else was considered | Why not |
 |---|---|

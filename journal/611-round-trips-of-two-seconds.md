@@ -1,6 +1,6 @@
 # Open: round trips of two seconds stop shards
 
-**How it showed.** Promise 11 sets no limit on the round trip, and the documents do (G3 in [the list](../audit/PROMISES.md)). In `two-second-links` all three nodes are up,
+**How it showed.** Promise 11 sets no limit on the round trip, and the documents do (G3 in [the list](../tests/audit/PROMISES.md)). In `two-second-links` all three nodes are up,
 and have been 2 s apart for 30 s. At c64e799, 7 of 36 sends were not acknowledged within 10 s, and status said that four of twelve shards had no leader. Nothing was lost.
 
 **Cause.** The timers allow for a round trip of at most about 1.5 s ([335](335-timers-and-slow-majorities.md)), so leaders do not last. A send needs only one round trip, so a leader that stayed would be in time.

@@ -1,6 +1,6 @@
 # Open: two nodes that reboot wait for their clocks to agree
 
-**How it showed.** Promise 11 has no exception for clocks, and the documents have one (G4 in [the list](../audit/PROMISES.md)). In `reboot-with-a-wrong-clock` one of three nodes has long been
+**How it showed.** Promise 11 has no exception for clocks, and the documents have one (G4 in [the list](../tests/audit/PROMISES.md)). In `reboot-with-a-wrong-clock` one of three nodes has long been
 down. The other two reboot, and serve again unaided. They reboot once more, and one's clock is now 5 s out. At c64e799 no shard then served. Status gave the true cause and remedy, and nothing was lost.
 
 **Cause.** A node that starts needs a running node's bounds, two clocks that agree, or three clocks. A reboot makes its saved bounds useless.

@@ -1,6 +1,6 @@
 # The third check of the promises
 
-**The problem.** After [450](450-the-promises-checked-again.md), C11 and parts of eight rows of [the list](../audit/PROMISES.md) had no check. Nobody had asked of the
+**The problem.** After [450](450-the-promises-checked-again.md), C11 and parts of eight rows of [the list](../tests/audit/PROMISES.md) had no check. Nobody had asked of the
 documents' fifteen exceptions (the G rows) whether they break the contract.
 
 **The choice.** Six new modes of `aimed-faults` check those parts, each rule with a plant: `away`, `conditions`, `readers`, `reboots`, `repair` and `log_only`. `audit/promises` runs them.

@@ -2,7 +2,7 @@
 
 [752](752-a-vanished-worker.md) has since fixed this for direct connections.
 
-**How it showed.** The contract counts a pool worker's death as an attempt, and the documents except a machine that vanishes (G8 in [the list](../audit/PROMISES.md)).
+**How it showed.** The contract counts a pool worker's death as an attempt, and the documents except a machine that vanishes (G8 in [the list](../tests/audit/PROMISES.md)).
 In `vanished-worker` a worker takes a job, and all of its packets are then dropped. At 897f395 the job was lent again at its deadline, as attempt 1. So `max_attempts` does not bound
 the machines that one message can take down. Nothing is lost.
 

@@ -9,7 +9,7 @@ A failure of the network must never count.
 
 **Fix.** An acquittal ends a parking that a death has caused. A death parks only when it is one too many, so with any death taken back the channel would not have been parked.
 
-This bends the contract, which parks a channel after `max_attempts` "until an operator resumes it or skips the message" (C24 in [the list](../audit/PROMISES.md)). The channel turns out not to have had that many attempts,
+This bends the contract, which parks a channel after `max_attempts` "until an operator resumes it or skips the message" (C24 in [the list](../tests/audit/PROMISES.md)). The channel turns out not to have had that many attempts,
 but a client can see it parked, and then not parked, with no operator. The other way is to back off, and to park only once the death is confirmed. That has not been built. A frozen server confirms nothing, so
 it needs a timer, which delays every real parking and still lets a longer cut park for good. `a_channel_that_was_seen_parked_stays_so_until_an_operator_acts` is expected to fail.
 

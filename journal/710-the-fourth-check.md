@@ -1,6 +1,6 @@
 # The fourth check of the promises
 
-**The problem.** Many fixes followed [615](615-the-third-check.md), and that check had left out several runs. The newer column of [the list](../audit/PROMISES.md) still described b757f89.
+**The problem.** Many fixes followed [615](615-the-third-check.md), and that check had left out several runs. The newer column of [the list](../tests/audit/PROMISES.md) still described b757f89.
 
 **The choice.** The whole of `audit/promises` ran once at 00c4571, with `SEED=710000 JOBS=8` and the dev profile. It took 15 minutes on 32 shared cores, at a load of 20 to 110.
 Of its 33 runs, 30 held. None lost, repeated or reordered a message, and no node exited without a cause.

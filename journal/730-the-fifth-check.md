@@ -1,6 +1,6 @@
 # The fifth check of the promises
 
-**The problem.** The newer column of [the list](../audit/PROMISES.md) described 00c4571, and B17 to B19 had not been checked since b01cabf. No load under faults judged skips, listings, reads of the
+**The problem.** The newer column of [the list](../tests/audit/PROMISES.md) described 00c4571, and B17 to B19 had not been checked since b01cabf. No load under faults judged skips, listings, reads of the
 last N or counts of what is unread. None lost its unsynced files beside other faults.
 
 **The choice.** Everything below ran against a release build of d143c8d, on 32 shared cores at a load of 50 to 100. No run under random faults lost, repeated or reordered a message.

@@ -1,6 +1,6 @@
 # The sixth check of the promises
 
-**The problem.** The newer column of [the list](../audit/PROMISES.md) described d143c8d, and many fixes had followed. The exact model of [730](730-the-fifth-check.md) was not in the project.
+**The problem.** The newer column of [the list](../tests/audit/PROMISES.md) described d143c8d, and many fixes had followed. The exact model of [730](730-the-fifth-check.md) was not in the project.
 
 **The choice.** The runs used an optimised build of 38b86a5 with debug assertions, on 32 shared cores at a load of 15 to 125. No run under random faults lost, repeated or reordered a message.
 

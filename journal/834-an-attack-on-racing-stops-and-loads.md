@@ -13,7 +13,7 @@ This tested commit 38b86a58, the fixes of journal 844 and 845, with three nodes 
 
 - In 24 conversations with live workers, six stops raced, in Python or TypeScript, with or without a flood. The oldest turn was running, postponed or parked, and in eight it had been skipped.
   Every stop returned within about 0.5 s, and the next turn always started. Behind a postponed turn, each stop ended its own turn, except as in 837.
-- Stops that race for a running or parked turn may all be for that turn. It is the oldest unfinished one until a worker records its `end`, as [the guide](../docs/turns.md) says.
+- Stops that race for a running or parked turn may all be for that turn. It is the oldest unfinished one until a worker records its `end`, as [the guide](../docs/build/turns.md) says.
 - 1,228 Claude sessions were deleted while their store loaded them in three loops. In 614 the old session went on, with and without messages, and none of its messages was accepted.
   In the others a new session began, and 30 of those met a refusal, as in 838.
 

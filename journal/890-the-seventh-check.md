@@ -1,6 +1,6 @@
 # The seventh check of the promises
 
-**The problem.** The newer column of [the list](../audit/PROMISES.md) described 38b86a5. The failure of [732](732-the-check-after-the-last-fixes.md) was unresolved, and the last check had left out B16 and C35.
+**The problem.** The newer column of [the list](../tests/audit/PROMISES.md) described 38b86a5. The failure of [732](732-the-check-after-the-last-fixes.md) was unresolved, and the last check had left out B16 and C35.
 
 **The choice.** The runs used a release build of aaa8069, on 32 shared cores at a load of 40 to 115. No run under random faults lost, repeated or reordered a message. Two bugs were found, and one wrong test.
 

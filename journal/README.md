@@ -2,7 +2,7 @@
 
 Each entry records one decision: the problem, the options with their measurements, what failed, and the choice. An entry describes the
 project on the day it was written and is not updated, so its figures and some of its words may be out of date. For the system as it is
-now, read [the architecture](../docs/architecture.md).
+now, read [the architecture](../docs/internals/architecture.md).
 
 This page lists the design decisions. [The hundreds of entries on single bugs](bugs.md) and [the audits and reviews](reviews.md) have lists of their own.
 When you add an entry, add one line for it to the list where it belongs.

@@ -41,7 +41,7 @@ type Config struct {
 	Token func(context.Context) (string, error)
 	// Logger gets the client's warnings. The default is [slog.Default].
 	Logger *slog.Logger
-	// History gets one Write for each of this client's lines of a history. docs/history.md describes the
+	// History gets one Write for each of this client's lines of a history. docs/internals/history.md describes the
 	// lines that the application adds. The client waits for each Write, and closes if one fails.
 	History io.Writer
 

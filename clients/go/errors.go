@@ -22,7 +22,7 @@ var (
 type Error struct {
 	// Kind is [ErrRefused], [ErrUnknown] or [ErrHoldLost].
 	Kind error
-	// Code is stable, such as "DISPLACED". docs/errors.md lists the codes.
+	// Code is stable, such as "DISPLACED". docs/reference/errors.md lists the codes.
 	Code string
 	// Message is for people.
 	Message string

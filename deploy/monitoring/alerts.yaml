@@ -1,4 +1,4 @@
-# Alert rules for Prometheus, for a job named `runnel`. docs/monitoring.md says what to do about each.
+# Alert rules for Prometheus, for a job named `runnel`. docs/operate/monitoring.md says what to do about each.
 # No rule fires for a suspension, which is somebody's wish and no failure.
 groups:
   - name: runnel

@@ -1,5 +1,5 @@
 // A handler for `runnel turns serve`, which asks before it refunds an order, and refunds it once.
-// docs/turns-any-language.md says how to run it, and describes what it speaks.
+// docs/build/turns-any-language.md says how to run it, and describes what it speaks.
 package main
 
 import (

@@ -69,7 +69,7 @@ SUITES = [
     computing("simulation", f"{CARGO_TEST} --test simulation", "build"),
     waiting(
         "reproductions",
-        f"LIMIT=900 reproductions/suite --jobs {MANY}"
+        f"LIMIT=900 tests/reproductions/suite --jobs {MANY}"
         if IS_LINUX
         else "echo Skipped, since these need Linux.",
         "typescript-build",
@@ -94,19 +94,19 @@ SUITES = [
     ),
     waiting("unit", f"{CARGO_TEST} $(scripts/testing/unit-targets)"),
     waiting("go", f"clients/go/test -parallel {min(SOME, 4)}", "go-build", clusters=4),
-    waiting("compat", "compat/test", system=("javac",)),
-    waiting("packaging", "packaging/test", "typescript-build", "python-env", "go-build"),
+    waiting("compat", "tests/compat/test", system=("javac",)),
+    waiting("packaging", "deploy/packaging/test", "typescript-build", "python-env", "go-build"),
     waiting("adapters", "clients/python/test-adapters", "python-env", "adapters-env"),
     waiting(
         "audit",
-        "audit/run --short --nodes 3" if IS_LINUX else "echo Skipped, since this needs Linux.",
+        "tests/audit/run --short --nodes 3" if IS_LINUX else "echo Skipped, since this needs Linux.",
         "typescript-build",
         "python-env",
         system=NAMESPACES,
     ),
     waiting("ai-sdk", "examples/ai-sdk/test", "typescript-build"),
     waiting("monitoring", "deploy/monitoring/check", system=("promtool",)),
-    computing("from-source", "packaging/test-source"),
+    computing("from-source", "deploy/packaging/test-source"),
     computing("doctests", f"{CARGO_TEST} --doc", "build"),
     # Clippy locks the build folder, which would keep the other Rust suites from starting.
     computing(

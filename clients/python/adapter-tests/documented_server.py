@@ -1,4 +1,4 @@
-"""Runs the server of docs/turns-frameworks.md, and prints its address."""
+"""Runs the server of docs/build/turns-frameworks.md, and prints its address."""
 
 import re
 import socket
@@ -8,7 +8,7 @@ from typing import Any
 import openai
 import uvicorn
 
-PAGE = Path(__file__).resolve().parents[3] / "docs/turns-frameworks.md"
+PAGE = Path(__file__).resolve().parents[3] / "docs/build/turns-frameworks.md"
 SERVER, AG_UI_ROUTE, AG_UI_AGENT = re.findall(r"^```python\n(.*?)^```", PAGE.read_text(), re.M | re.S)
 
 if __name__ == "__main__":

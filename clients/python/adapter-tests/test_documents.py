@@ -1,4 +1,4 @@
-"""The Python code in docs/adapters.md, which needs the frameworks."""
+"""The Python code in docs/build/adapters.md, which needs the frameworks."""
 
 from __future__ import annotations
 
@@ -9,7 +9,7 @@ from a2a_replica import CountingAgent, agent_card
 
 import runnel
 
-PAGE = Path(__file__).resolve().parents[3] / "docs/adapters.md"
+PAGE = Path(__file__).resolve().parents[3] / "docs/build/adapters.md"
 
 
 async def test_the_code_runs(client: runnel.Client) -> None:

@@ -18,13 +18,13 @@ from cluster import PROGRAM, ROOT, Cluster, until
 
 import runnel
 
-PAGES = [ROOT / "README.md", *ROOT.glob("docs/*.md"), *ROOT.glob("clients/python/*.md")]
+PAGES = [ROOT / "README.md", *ROOT.glob("docs/**/*.md"), *ROOT.glob("clients/python/*.md")]
 PAGES += ROOT.glob("examples/*/*.md")
-# The code on this page is a file of tests, which packaging/test runs.
+# The code on this page is a file of tests, which deploy/packaging/test runs.
 PAGES.remove(ROOT / "docs/installing.md")
 # The code on these pages needs other frameworks, so test-adapters runs it.
-PAGES.remove(ROOT / "docs/adapters.md")
-PAGES.remove(ROOT / "docs/turns-frameworks.md")
+PAGES.remove(ROOT / "docs/build/adapters.md")
+PAGES.remove(ROOT / "docs/build/turns-frameworks.md")
 # The code on this page is the files of one application, which test_tutorial.py runs.
 PAGES.remove(ROOT / "docs/tutorial.md")
 BLOCKS = [

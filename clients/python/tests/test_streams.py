@@ -36,7 +36,7 @@ window.send = send;
 @pytest.fixture
 def site(tmp_path: Path) -> Iterator[str]:
     """The documents' page, on an origin that is neither the node's nor a loopback one."""
-    example = (ROOT / "docs/http.md").read_text().split("```js\n")[1].split("```")[0]
+    example = (ROOT / "docs/build/http.md").read_text().split("```js\n")[1].split("```")[0]
     (tmp_path / "site").mkdir()
     (tmp_path / "site/index.html").write_text(PAGE % example)
     files = functools.partial(http.server.SimpleHTTPRequestHandler, directory=tmp_path / "site")

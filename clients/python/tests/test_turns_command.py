@@ -464,7 +464,7 @@ async def test_being_let_into_a_conversation_gives_no_right_to_reply(
 
 
 async def test_the_guide_s_requests_get_their_refund(go_handler: str, cluster: Cluster, topic: str) -> None:
-    guide = (ROOT / "docs/turns-any-language.md").read_text()
+    guide = (ROOT / "docs/build/turns-any-language.md").read_text()
     async with (
         running(go_handler, "-listen=127.0.0.1:0") as handler,
         command(cluster, topic, handler.url) as server,

@@ -1,7 +1,7 @@
 """Follows docs/tutorial.md in headless Chromium, with the files and commands that the page gives.
 
 The page's commands need its chat, so they are fenced as `bash`, which the tests of other pages leave alone.
-packaging/test checks the installation of the wheels.
+deploy/packaging/test checks the installation of the wheels.
 """
 
 from __future__ import annotations
@@ -172,7 +172,7 @@ async def test_the_page_in_the_guide_works_with_the_server_in_the_readme(
     cluster: Cluster, tmp_path: Path
 ) -> None:
     server = (ROOT / "README.md").read_text().split("```python\n")[1].split("```")[0]
-    html = (ROOT / "docs/turns.md").read_text().split("```html\n")[1].split("```")[0]
+    html = (ROOT / "docs/build/turns.md").read_text().split("```html\n")[1].split("```")[0]
     route = FILES["app.py"][FILES["app.py"].index("@app.get") :]
     files = {"app.py": f"{server}from fastapi.responses import FileResponse\n{route}"}
     (port,) = free_ports(1)

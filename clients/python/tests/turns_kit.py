@@ -27,7 +27,7 @@ Spawn = Callable[[Coroutine[Any, Any, None]], "asyncio.Task[None]"]
 
 
 class Device:
-    """Draws a conversation from its events alone, as docs/turns.md says that a reader should."""
+    """Draws a conversation from its events alone, as docs/build/turns.md says that a reader should."""
 
     def __init__(self) -> None:
         self.events: list[Event] = []

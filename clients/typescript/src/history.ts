@@ -1,5 +1,5 @@
 /**
- * A file of what clients asked and got back, for `runnel check`. The format is in docs/history.md.
+ * A file of what clients asked and got back, for `runnel check`. The format is in docs/internals/history.md.
  *
  * Each line is written through at once, so the file stays true if the process is killed.
  */

@@ -83,7 +83,7 @@ export interface AppendOptions extends CallOptions {
 
 /** The answer to an append. If a condition was not met, it comes inside a `ConditionFailed`. */
 export interface Appended {
-  /** Only `ADDED` and `CREATED` change the channel. docs/protocol.md has the rules. */
+  /** Only `ADDED` and `CREATED` change the channel. docs/reference/protocol.md has the rules. */
   readonly verdict: wire.Appended_Verdict;
   /** The channel's last position after the call, and whether it is closed then. */
   readonly end: Position;

@@ -31,7 +31,7 @@ function checkOut(folder: string): string {
 }
 
 const [client, example] = [checkOut(CLIENT), checkOut(EXAMPLE)];
-// A link, so that the core is built from the repository's own crates. `packaging/test` builds it in a fresh clone.
+// A link, so that the core is built from the repository's own crates. `deploy/packaging/test` builds it in a fresh clone.
 rmSync(join(client, "tools/core.js"));
 symlinkSync(join(ROOT, CLIENT, "tools/core.js"), join(client, "tools/core.js"));
 
@@ -56,7 +56,7 @@ test("the READMEs' code compiles strictly against a packed copy, and prints what
   writeFileSync(join(project, "package.json"), '{ "type": "module" }');
   const packed = (await npm(client, "pack")).trim();
   await npm(project, "install", join(client, packed), "typescript@5", "@types/node@20");
-  const pages = ["docs/channels.md", `${CLIENT}/README.md`, "docs/turns.md"];
+  const pages = ["docs/build/channels.md", `${CLIENT}/README.md`, "docs/build/turns.md"];
   for (const [index, readme] of pages.entries()) {
     const blocks = [...readFileSync(join(ROOT, readme), "utf8").matchAll(/^```ts\n(.*?)^```/gms)];
     const code = blocks.map(([, block]) => block).join("\n");

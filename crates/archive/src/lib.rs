@@ -11,7 +11,7 @@
 //! - [`compare_folders`]: whether the replicas in stopped data folders are equal.
 //! - [`run_cold`] and [`prune_bucket`]: the bucket of [cold history](runnel_model::cold), whose packs are like a backup's.
 //!
-//! Every call blocks, so none may be made from an asynchronous task. `docs/backups.md` is the operator's guide.
+//! Every call blocks, so none may be made from an asynchronous task. `docs/operate/backups.md` is the operator's guide.
 
 mod archive;
 mod backup;

@@ -1,4 +1,4 @@
-//! Access tokens, which are JSON Web Tokens. `docs/security.md` has their form.
+//! Access tokens, which are JSON Web Tokens. `docs/operate/security.md` has their form.
 //!
 //! A [`Signer`] has a private key and issues them. A [`Verifier`] has only public keys, and turns a token
 //! into [`Grants`]. No error or log line from here holds any part of a token or a private key.

@@ -231,7 +231,7 @@ fn explain(kind: &ErrorKind) -> &'static str {
     match kind {
         ErrorKind::InvalidAlgorithm => "its algorithm is not its key's",
         ErrorKind::Json(_) | ErrorKind::MissingRequiredClaim(_) | ErrorKind::InvalidClaimFormat(_) => {
-            "it needs the claims `sub`, `exp` and `runnel`, as in docs/security.md"
+            "it needs the claims `sub`, `exp` and `runnel`, as in docs/operate/security.md"
         }
         _ => "its signature is wrong",
     }

@@ -21,7 +21,7 @@ use crate::traffic::Share;
 pub struct Args {
     #[command(subcommand)]
     other: Option<Other>,
-    /// A scenario file, such as scenarios/smoke.toml
+    /// A scenario file, such as bench/scenarios/smoke.toml
     #[arg(required_unless_present_any = ["merge", "meter"])]
     scenario: Option<PathBuf>,
     /// Use this cluster instead of starting one

@@ -1,5 +1,5 @@
 //! Runnel's load generator: scenarios, load and faults. It sees the broker only as a client does, and
-//! as processes. `docs/benchmarks.md` says how to use it, and what exactly it counts.
+//! as processes. `docs/reference/benchmarks.md` says how to use it, and what exactly it counts.
 //!
 //! A `run` reads a `scenario` and starts a [`cluster`]. Threads offer the scenario's `traffic`, either through the
 //! client library (`load`) or without it (`light`). They take every answer to the `audit` and to what they

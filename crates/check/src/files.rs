@@ -27,7 +27,7 @@ const CHUNK_BYTES: usize = 8 << 20;
 pub enum FileError {
     #[error("can't read {}: {cause}", path.display())]
     Io { path: PathBuf, cause: io::Error },
-    #[error("line {line} of {} is not an event (see docs/history.md): {cause}", path.display())]
+    #[error("line {line} of {} is not an event (see docs/internals/history.md): {cause}", path.display())]
     Malformed { path: PathBuf, line: u64, cause: serde_json::Error },
 }
 

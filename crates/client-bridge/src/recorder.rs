@@ -1,4 +1,4 @@
-//! One client's part of a history for `runnel check`, in the format of `docs/history.md`.
+//! One client's part of a history for `runnel check`, in the format of `docs/internals/history.md`.
 //!
 //! Each call is written as unknown before it is sent, and again when it ends, so the file stays true if the process is
 //! killed.

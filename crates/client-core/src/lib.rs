@@ -20,7 +20,7 @@
 //! assert!(machine.poll_transmit(connection).unwrap().starts_with(b"RUNNELC"));
 //! ```
 //!
-//! `docs/protocol.md` gives the rules that it follows.
+//! `docs/reference/protocol.md` gives the rules that it follows.
 
 #![deny(missing_docs)]
 

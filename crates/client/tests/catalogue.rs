@@ -1,4 +1,4 @@
-//! `docs/errors.md` lists every code, with its number and its very words, and no others.
+//! `docs/reference/errors.md` lists every code, with its number and its very words, and no others.
 
 use runnel_client::Code;
 
@@ -7,7 +7,7 @@ const HIGHEST_NUMBER: i32 = 1_000;
 
 #[test]
 fn the_catalogue_matches_the_codes() {
-    let page = include_str!("../../../docs/errors.md");
+    let page = include_str!("../../../docs/reference/errors.md");
     let cells = |line: &'static str| line.split('|').map(str::trim).collect::<Vec<_>>();
     let listed: Vec<_> = (page.lines().filter(|line| line.starts_with("| `")).map(cells))
         .map(|cells| format!("{} {} {}", cells[1], cells[2], cells[3]))

@@ -1,6 +1,6 @@
 //! Open-loop appends to a Durable Streams server, with live readers and a final read-back.
 //!
-//! `compare/http/run` starts it. Usage: load PREFIX PORT,PORT,... STREAMS READERS SECONDS RATE,RATE,... PID-FILE
+//! `bench/compare/http/run` starts it. Usage: load PREFIX PORT,PORT,... STREAMS READERS SECONDS RATE,RATE,... PID-FILE
 
 use std::collections::HashSet;
 use std::io::{Error, Result};

@@ -1,4 +1,4 @@
-//! A node's HTTP server: streams, metrics, probes and the console. `docs/monitoring.md` lists the routes.
+//! A node's HTTP server: streams, metrics, probes and the console. `docs/operate/monitoring.md` lists the routes.
 //!
 //! It has threads of its own, and starts before the node, so that it answers while that is founding. It knows its
 //! own node by the [`Vitals`], and the rest of the cluster only as any client does.

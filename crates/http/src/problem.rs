@@ -10,7 +10,7 @@ use serde_json::json;
 #[derive(Clone, Debug)]
 pub struct Problem {
     pub status: StatusCode,
-    /// One from `docs/errors.md`, or the verdict on an append.
+    /// One from `docs/reference/errors.md`, or the verdict on an append.
     pub code: &'static str,
     pub message: String,
     /// For `Retry-After`, if the status has that.

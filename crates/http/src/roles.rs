@@ -1,7 +1,7 @@
 //! What the console and the metrics know of turns, which use unread messages differently from a queue.
 //!
 //! A turn's message stays unread until its answer has ended. The answer's text goes to a channel of another topic, and
-//! is unread until the conversation has a copy. Both concern only the group `default`. See `docs/turns-reference.md`.
+//! is unread until the conversation has a copy. Both concern only the group `default`. See `docs/reference/turns-reference.md`.
 
 use runnel_client::Cluster;
 use runnel_proto::name::TURNS_INDEX;

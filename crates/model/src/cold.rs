@@ -10,7 +10,7 @@
 //! pack has **resealed** the others under a new key. After a pass that has resealed all cut extents, the leader logs `Resealed`.
 //!
 //! A failure at any step leaves at most a pack that no record names. No node deletes a pack. An operator's prune does, if no record
-//! names it and [none ever will](Summary::has_decided). `docs/cold-history.md` is the operator's guide.
+//! names it and [none ever will](Summary::has_decided). `docs/operate/cold-history.md` is the operator's guide.
 
 use std::fmt;
 use std::ops::Range;

@@ -125,7 +125,7 @@ impl Config {
         } else if self.is_exposed() && !self.insecure {
             format!(
                 "whoever reaches {} could read and change everything. Give --tls and --token-keys (see \
-                 docs/security.md), or --insecure on a network that you trust",
+                 docs/operate/security.md), or --insecure on a network that you trust",
                 self.listen
             )
         } else {

@@ -441,7 +441,7 @@ impl Process<'_> {
         if !shards.is_empty() {
             tracing::error!(
                 "damage found: {why}. No other node within reach has a copy of the shards {shards:?}, so this one keeps \
-                 its data, and opens it again. Start the nodes that are down. If there are none, see docs/failures.md"
+                 its data, and opens it again. Start the nodes that are down. If there are none, see docs/operate/failures.md"
             );
             if let Err(error) = self.folder.mark_damaged() {
                 tracing::warn!(%error, "can't note the damage in the data folder");
@@ -507,7 +507,7 @@ impl Process<'_> {
             }
             tracing::error!(
                 "this disk can't be trusted: {why}. The node waits until two others have the shards {shards:?}, and \
-                 then rebuilds. Start the nodes that are down. If they are gone for good, see docs/failures.md"
+                 then rebuilds. Start the nodes that are down. If they are gone for good, see docs/operate/failures.md"
             );
         }
         Ok(None)

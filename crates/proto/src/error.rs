@@ -87,7 +87,7 @@ impl Code {
     pub fn explanation(self) -> &'static str {
         match self {
             Code::Unspecified => "the error's code is unknown here; upgrade the client",
-            Code::BadRequest => "the request breaks the protocol's rules; see docs/protocol.md",
+            Code::BadRequest => "the request breaks the protocol's rules; see docs/reference/protocol.md",
             Code::BadName => "the name is not allowed; use 1 to 255 bytes of UTF-8",
             Code::MessageTooLarge => "the message is over the topic's limit; split it, or send a reference",
             Code::UnknownTopic => "there is no such topic; create it with `runnel topic create`",
@@ -107,7 +107,7 @@ impl Code {
             Code::DiskFull => {
                 "the shard's disks are nearly full; sends and new channels resume once there is room"
             }
-            Code::Damaged => "no replica has an intact copy of the data; see docs/failures.md",
+            Code::Damaged => "no replica has an intact copy of the data; see docs/operate/failures.md",
             Code::WrongShard => {
                 "the channel belongs to another shard; check that the client hashes names and follows splits"
             }
@@ -115,7 +115,7 @@ impl Code {
             Code::WrongCluster => {
                 "the node belongs to another cluster, or a restore has replaced the client's; check the addresses and the id"
             }
-            Code::BadFrame => "the bytes received are not a Runnel frame; see docs/protocol.md",
+            Code::BadFrame => "the bytes received are not a Runnel frame; see docs/reference/protocol.md",
             Code::Unavailable => "no leader was reached by the deadline; check `runnel cluster status`",
             Code::Deadline => "no answer came by the deadline; the call may or may not have taken effect",
             Code::SessionForgotten => "the client was away too long to learn what became of the call",

@@ -1,4 +1,4 @@
-//! What an access token lets its bearer do. `docs/security.md` says what each call needs.
+//! What an access token lets its bearer do. `docs/operate/security.md` says what each call needs.
 //!
 //! These are only ever made from a token whose signature has been checked, which `runnel-auth` does.
 

@@ -1,6 +1,6 @@
 //! What clients and nodes share: names, positions, errors, limits and the wire messages.
 //!
-//! Nothing here does IO. `docs/protocol.md` says how the messages are used.
+//! Nothing here does IO. `docs/reference/protocol.md` says how the messages are used.
 
 mod cluster;
 pub mod cold;

@@ -1,4 +1,4 @@
-//! The versions of the wire and the disk that this release knows. `docs/versions.md` has the rules for
+//! The versions of the wire and the disk that this release knows. `docs/internals/versions.md` has the rules for
 //! changing them.
 
 use std::fmt;

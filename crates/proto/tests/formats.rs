@@ -1,4 +1,4 @@
-//! Fails when a format changes and its version does not. `docs/versions.md` says what to do then.
+//! Fails when a format changes and its version does not. `docs/internals/versions.md` says what to do then.
 //!
 //! Pinned bytes notice only the changes that their samples happen to cover. So this test pins the source instead: every
 //! Protocol Buffers message, and every function that reads or writes bytes by hand, with the enums and tags beside it.
@@ -135,7 +135,7 @@ fn no_format_changes_without_its_version() {
     assert!(
         complaints.is_empty(),
         "these differ from what their version has pinned:\n{complaints}\
-         Raise the version as docs/versions.md says, and then pin it: \
+         Raise the version as docs/internals/versions.md says, and then pin it: \
          REPIN=client,node,disk cargo test -p runnel-proto --test formats"
     );
 }

@@ -17,7 +17,8 @@ fn every_copy_has_the_same_transient_codes() {
         .filter_map(|number| Code::try_from(number).ok())
         .filter(|&code| Error::from(code).with_retry_after(Duration::from_secs(1)).is_transient())
         .partition(|&code| Error::from(code).is_transient());
-    let manual = include_str!("../../../docs/errors.md").lines().find(|line| line.contains("**transient**"));
+    let manual =
+        include_str!("../../../docs/reference/errors.md").lines().find(|line| line.contains("**transient**"));
     for (copy, divider) in [
         (include_str!("../../../clients/python/src/runnel/_transient.py"), "TRANSIENT_WITH_DELAY"),
         (include_str!("../../../clients/typescript/src/transient.ts"), "TRANSIENT_WITH_DELAY"),

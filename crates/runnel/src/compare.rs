@@ -35,7 +35,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
     }
     ensure!(
         wrong.is_empty(),
-        "wrong replicas are in {} of the shards. docs/disasters.md says how to mend them",
+        "wrong replicas are in {} of the shards. docs/operate/disasters.md says how to mend them",
         wrong.len()
     );
     if !partial.is_empty() {

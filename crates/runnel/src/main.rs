@@ -1,5 +1,5 @@
 //! The one binary: a node, a cluster to play with, a client for people and scripts, and the tools that
-//! measure and judge a cluster. `docs/cli.md` describes the commands.
+//! measure and judge a cluster. `docs/reference/cli.md` describes the commands.
 
 mod backup;
 mod calls;

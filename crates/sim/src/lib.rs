@@ -8,7 +8,7 @@
 //!   on it, and then ends it as a script would: it heals, requires progress, reads everything back and
 //!   judges the history.
 //!
-//! Every failure is a panic. `docs/simulation.md` says how to run seeds and look into one.
+//! Every failure is a panic. `docs/internals/simulation.md` says how to run seeds and look into one.
 
 mod agenda;
 mod audit;

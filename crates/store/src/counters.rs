@@ -18,7 +18,7 @@ impl Counter {
 
 macro_rules! counters {
     ($($name:ident),* $(,)?) => {
-        /// All the totals. `docs/storage.md` says what each counts.
+        /// All the totals. `docs/internals/storage.md` says what each counts.
         #[derive(Debug, Default)]
         pub struct Counters {
             $(pub $name: Counter),*

@@ -8,7 +8,7 @@
 //!
 //! The last two are `async` code, but there is no runtime and no IO. The [`Engine`] polls their tasks, and turns
 //! their calls into calls of a client's `Machine`. A host keeps only its public API and runs the handlers.
-//! `docs/turns-reference.md` describes the records, and `request.rs` what a host may ask.
+//! `docs/reference/turns-reference.md` describes the records, and `request.rs` what a host may ask.
 
 #![deny(missing_docs)]
 

@@ -39,7 +39,7 @@ class Producer(NamedTuple):
 
 
 class Verdict(enum.Enum):
-    """What became of an append. Only the first two change the channel. docs/protocol.md has the rules."""
+    """What became of an append. Only the first two change the channel. docs/reference/protocol.md has the rules."""
 
     ADDED = pb.Appended.ADDED
     CREATED = pb.Appended.CREATED

@@ -1,4 +1,4 @@
-"""Records what clients ask and get back, for `runnel check`. The format is in docs/history.md.
+"""Records what clients ask and get back, for `runnel check`. The format is in docs/internals/history.md.
 
 Each call is written as unknown before it is made, and again when it ends, and each line is flushed, so the
 file stays true if the process is killed. Bodies must be unique within a channel.

@@ -1,4 +1,4 @@
-/** The HTTP routes of turns, as a Fetch-style handler. docs/turns-reference.md describes them. */
+/** The HTTP routes of turns, as a Fetch-style handler. docs/reference/turns-reference.md describes them. */
 
 import { RunnelError } from "../errors.js";
 import { MAX_MESSAGE_BYTES, checkOptions } from "../limits.js";

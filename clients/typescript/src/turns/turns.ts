@@ -1,5 +1,5 @@
 /**
- * Conversations in which the application writes only the function that answers one message. docs/turns.md is
+ * Conversations in which the application writes only the function that answers one message. docs/build/turns.md is
  * the guide. The rules are in `crates/turns`, which the Python client runs too.
  */
 
@@ -148,7 +148,7 @@ export class Turns<Content = unknown> {
     return id;
   }
 
-  /** This server's metrics for the topic, in Prometheus's text format. See docs/monitoring.md. */
+  /** This server's metrics for the topic, in Prometheus's text format. See docs/operate/monitoring.md. */
   metrics(): Promise<string> {
     return this[LINK].ask("metrics", {});
   }

@@ -1,4 +1,4 @@
-//! The light generator, for millions of messages a second. It speaks `docs/protocol.md` itself, but only the
+//! The light generator, for millions of messages a second. It speaks `docs/reference/protocol.md` itself, but only the
 //! part that sending, holding and committing need, so it costs a fraction of the client library.
 //!
 //! As in `load`, a thread owns some agents and some channels, and shares nothing on a message's path. Each

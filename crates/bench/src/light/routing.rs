@@ -1,6 +1,6 @@
 //! Keeps each agent connected to every member, and each of its sessions open at the shard's leader.
 //!
-//! This is "Finding a channel's leader" and "Sessions" of `docs/protocol.md`, with two simplifications: a
+//! This is "Finding a channel's leader" and "Sessions" of `docs/reference/protocol.md`, with two simplifications: a
 //! thread's agents share what they learn of members and leaders, and none of them uses a relay.
 //!
 //! Every agent has a session in every shard, and a shard closes all of them when it splits. So the lower half's

@@ -58,7 +58,7 @@ pub struct Channel {
     pub touched: bool,
 }
 
-/// There are up to 50 million, and `docs/benchmarks.md` states their size.
+/// There are up to 50 million, and `docs/reference/benchmarks.md` states their size.
 const _: () = assert!(size_of::<Channel>() <= 160);
 
 /// What is to be done with a channel as soon as it has no call on its way.

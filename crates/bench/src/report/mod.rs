@@ -1,6 +1,6 @@
 //! The figures of a run, as JSON through serde and as a summary through `Display`.
 //!
-//! `docs/benchmarks.md` defines each. `None` means that the run had no such event.
+//! `docs/reference/benchmarks.md` defines each. `None` means that the run had no such event.
 
 mod measurements;
 pub mod summary;

@@ -224,7 +224,7 @@ mod tests {
     use super::*;
 
     fn folder() -> PathBuf {
-        Path::new(env!("CARGO_MANIFEST_DIR")).join("../../scenarios")
+        Path::new(env!("CARGO_MANIFEST_DIR")).join("../../bench/scenarios")
     }
 
     fn dense(overrides: &[&str], scale: f64) -> Result<Scenario> {

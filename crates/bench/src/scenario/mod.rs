@@ -1,4 +1,4 @@
-//! What a scenario file can say. `docs/benchmarks.md` explains it with examples.
+//! What a scenario file can say. `docs/reference/benchmarks.md` explains it with examples.
 //!
 //! Times such as `at` and `from` count from the start of the measured time. Counts and rates are for the
 //! whole run, however many threads and processes share it.

@@ -56,7 +56,7 @@ mod tests {
 
     #[test]
     fn in_tokens_a_tenth_of_the_agents_have_half_of_the_channels_and_a_fifth_send_in_bursts() {
-        let file = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../scenarios/tokens.toml");
+        let file = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../bench/scenarios/tokens.toml");
         let habits = Habits::new(&Scenario::load(&file, &[], 1.0).unwrap(), 30, &mut rand::rng());
         let to_busy = (0..57_000).filter(|_| habits.draw(&mut rand::rng()) < 3).count();
         assert!((29_000..31_000).contains(&to_busy), "{to_busy}");

@@ -1,6 +1,6 @@
 //! Which shards promise 11 obliges to serve, computed from the injected faults alone.
 //!
-//! This restates the table of failures in `docs/fault-tolerance.md`, and asks no broker for anything but the placement. Where
+//! This restates the table of failures in `docs/internals/fault-tolerance.md`, and asks no broker for anything but the placement. Where
 //! the promise leaves a node free to wait or to serve, the node counts as waiting.
 
 use std::collections::{BTreeMap, BTreeSet};

@@ -1,4 +1,4 @@
-//! A client library as `docs/protocol.md` describes it, with a queue for each direction of its connection.
+//! A client library as `docs/reference/protocol.md` describes it, with a queue for each direction of its connection.
 
 use std::collections::{BTreeMap, VecDeque};
 

@@ -147,7 +147,7 @@ fn a_failed_write_is_reported_by_flush() {
 
 #[test]
 fn the_documented_history_gives_the_documented_report() {
-    let page = include_str!("../../../../docs/history.md");
+    let page = include_str!("../../../../docs/internals/history.md");
     let block =
         |language: &str| page.split(&format!("```{language}\n")).nth(1).unwrap().split("```").next().unwrap();
     let events: Vec<Event> = block("json").lines().map(|line| serde_json::from_str(line).unwrap()).collect();

@@ -1,4 +1,4 @@
-//! The node's part in erasure. The store does the work, and `docs/erasure.md` describes the whole.
+//! The node's part in erasure. The store does the work, and `docs/operate/erasure.md` describes the whole.
 //!
 //! 1. When a [cutoff](runnel_proto::wire::Cluster::erasure_cutoff) passes, every quiet leader logs the time.
 //! 2. Once all of this node's replicas have applied that far, they know of every earlier death. From then on each

@@ -1,4 +1,4 @@
-//! Channels by the Durable Streams protocol. `docs/http.md` says what callers may rely on.
+//! Channels by the Durable Streams protocol. `docs/build/http.md` says what callers may rely on.
 //!
 //! Every request becomes a call of a client, which has the node's rights and finds the leaders. So the caller's
 //! own rights are checked here, and nothing that a node's death could lose is kept here.

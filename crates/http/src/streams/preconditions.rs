@@ -37,7 +37,7 @@ pub const OF_APPEND: [HeaderName; 6] = [
 pub fn allow_only(request: &HeaderMap, honoured: &[HeaderName]) -> Result<(), Problem> {
     match ALL.iter().find(|name| request.contains_key(*name) && !honoured.contains(name)) {
         Some(name) => Err(Problem::bad_request(format!(
-            "this request can't be made conditional with the header {name}; see docs/http.md"
+            "this request can't be made conditional with the header {name}; see docs/build/http.md"
         ))),
         None => Ok(()),
     }

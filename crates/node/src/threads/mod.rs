@@ -1,4 +1,4 @@
-//! The threads that run a node's workers. `docs/threads.md` is the tour.
+//! The threads that run a node's workers. `docs/internals/threads.md` is the tour.
 //!
 //! A quiet node has one worker, which the engine's thread runs as part of each control step. A busy node lends its workers
 //! to threads that run freely, each with some of the shards and some of the sockets. They pass each other batches through

@@ -1,4 +1,4 @@
-//! `runnel backup` with its subcommands, and `runnel restore`. `docs/backups.md` describes them.
+//! `runnel backup` with its subcommands, and `runnel restore`. `docs/operate/backups.md` describes them.
 
 mod restore;
 mod take;

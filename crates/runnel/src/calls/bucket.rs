@@ -1,4 +1,4 @@
-//! The commands of cold history. `docs/cold-history.md` describes them.
+//! The commands of cold history. `docs/operate/cold-history.md` describes them.
 
 use std::time::Duration;
 

@@ -38,20 +38,20 @@ pub enum ClusterCommand {
     /// Go on without a majority that is lost for good. This can lose acknowledged data
     ///
     /// Each shard that has no majority goes on from the one copy that is left, and the lost nodes are removed.
-    /// Without --accept-data-loss it only says what it would do. Read docs/disasters.md first.
+    /// Without --accept-data-loss it only says what it would do. Read docs/operate/disasters.md first.
     Salvage(salvage::Args),
     /// Erase from every node's files, now, whatever has been deleted or has expired
     ///
     /// Nodes do that by themselves within --erase-within. This shows their progress, and ends with status 0 once
-    /// all of them have finished. Read docs/erasure.md for what it covers.
+    /// all of them have finished. Read docs/operate/erasure.md for what it covers.
     Erase(erase::Args),
     /// Delete from the cluster's bucket the packs that no channel needs any more
     ///
-    /// Nodes never delete from the bucket, so run this from a timer. Read docs/cold-history.md.
+    /// Nodes never delete from the bucket, so run this from a timer. Read docs/operate/cold-history.md.
     PruneBucket(bucket::PruneArgs),
     /// Split a shard in two, while it serves
     ///
-    /// Shards also split by themselves. No split can be undone. Read docs/splits.md for when one helps.
+    /// Shards also split by themselves. No split can be undone. Read docs/operate/splits.md for when one helps.
     Split {
         /// The shard's number, as `runnel cluster status --shards` shows it
         shard: u32,

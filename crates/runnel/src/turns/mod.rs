@@ -1,4 +1,4 @@
-//! `runnel turns serve`: turns for a handler in any language. `docs/turns-any-language.md` describes what it speaks.
+//! `runnel turns serve`: turns for a handler in any language. `docs/build/turns-any-language.md` describes what it speaks.
 //!
 //! This is a third host of `runnel-turns`, beside Python and TypeScript, so it decides no rule of turns.
 

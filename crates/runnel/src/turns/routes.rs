@@ -1,4 +1,4 @@
-//! The routes of `docs/turns-reference.md`, and this server's metrics.
+//! The routes of `docs/reference/turns-reference.md`, and this server's metrics.
 
 use std::convert::Infallible;
 use std::num::NonZeroU32;

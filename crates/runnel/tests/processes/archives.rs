@@ -1,4 +1,4 @@
-//! An archive through time: increments, encryption, `verify`, `prune`, and restores of a part, as `docs/backups.md` has them.
+//! An archive through time: increments, encryption, `verify`, `prune`, and restores of a part, as `docs/operate/backups.md` has them.
 
 use std::fs;
 use std::path::{Path, PathBuf};

@@ -1,4 +1,4 @@
-//! `runnel backup` and `runnel restore`, as `docs/disasters.md` describes them.
+//! `runnel backup` and `runnel restore`, as `docs/operate/disasters.md` describes them.
 
 use std::fs;
 use std::os::unix::fs::{FileExt, MetadataExt};

@@ -1,4 +1,4 @@
-//! `docs/cold-history.md`, with a real bucket.
+//! `docs/operate/cold-history.md`, with a real bucket.
 
 use std::collections::BTreeMap;
 use std::fs;

@@ -1,4 +1,4 @@
-//! `runnel compare` finds a wrong replica, and the steps of `docs/disasters.md` mend it.
+//! `runnel compare` finds a wrong replica, and the steps of `docs/operate/disasters.md` mend it.
 
 use std::path::Path;
 

@@ -104,7 +104,7 @@ async fn a_killed_dev_takes_its_node_and_its_data_along() {
     .await;
 }
 
-/// The fixtures that use `--port 0` and `--supervised` are tested in `packaging/test`.
+/// The fixtures that use `--port 0` and `--supervised` are tested in `deploy/packaging/test`.
 #[tokio::test]
 async fn dev_refuses_to_keep_data_for_ports_that_it_cannot_choose_again() {
     let folder = tempfile::tempdir().unwrap();

@@ -1,4 +1,4 @@
-//! The salvages of `docs/disasters.md`, done as that page says.
+//! The salvages of `docs/operate/disasters.md`, done as that page says.
 
 use std::time::Duration;
 

@@ -27,16 +27,21 @@ const RUN: [&str; 9] = [
     "cluster prune-bucket",
 ];
 /// The folders of the repository that commands name.
-const FOLDERS: [&str; 6] = ["clients/", "compare/", "deploy/", "examples/", "scenarios/", "scripts/"];
+const FOLDERS: [&str; 6] =
+    ["clients/", "bench/compare/", "deploy/", "examples/", "bench/scenarios/", "scripts/"];
 
 fn files_in(folder: &str) -> impl Iterator<Item = PathBuf> {
     let paths = fs::read_dir(Path::new(ROOT).join(folder)).unwrap().map(|entry| entry.unwrap().path());
     paths.filter(|path| path.is_file()).collect::<std::collections::BTreeSet<_>>().into_iter()
 }
 
+fn manual() -> impl Iterator<Item = PathBuf> {
+    ["docs", "docs/build", "docs/operate", "docs/reference", "docs/internals"].into_iter().flat_map(files_in)
+}
+
 fn blocks(language: &str) -> Vec<String> {
     let mut blocks = vec![];
-    let pages = files_in("").chain(files_in("docs")).chain(files_in("crates/client"));
+    let pages = files_in("").chain(manual()).chain(files_in("crates/client"));
     for page in pages.filter(|path| path.extension() == Some("md".as_ref())) {
         let text = fs::read_to_string(page).unwrap();
         let fence = format!("```{language}\n");
@@ -221,8 +226,7 @@ fn every_block_of_rust_is_part_of_a_test() {
 #[test]
 fn no_document_has_npx_fetch_the_package_of_another() {
     let root = Path::new(env!("CARGO_MANIFEST_DIR")).join("../..");
-    let guides = fs::read_dir(root.join("docs")).unwrap().map(|entry| entry.unwrap().path());
-    for path in guides.chain([root.join("README.md"), root.join("clients/typescript/README.md")]) {
+    for path in manual().chain([root.join("README.md"), root.join("clients/typescript/README.md")]) {
         let text = fs::read_to_string(&path).unwrap_or_default();
         assert!(!text.contains("npx runnel"), "{}", path.display());
     }
@@ -240,18 +244,14 @@ fn anchors(page: &str) -> Vec<String> {
 
 #[test]
 fn every_link_between_documents_leads_somewhere() {
-    let folders = [
-        "",
-        "docs",
-        "deploy",
-        "audit",
-        "crates/client",
-        "clients/go",
-        "clients/python",
-        "clients/typescript",
-    ];
+    let folders =
+        ["", "deploy", "tests/audit", "crates/client", "clients/go", "clients/python", "clients/typescript"];
     let mut broken = vec![];
-    for page in folders.into_iter().flat_map(files_in).filter(|path| path.extension() == Some("md".as_ref()))
+    for page in folders
+        .into_iter()
+        .flat_map(files_in)
+        .chain(manual())
+        .filter(|path| path.extension() == Some("md".as_ref()))
     {
         let text = fs::read_to_string(&page).unwrap();
         let prose: String = text.split("```").step_by(2).collect();

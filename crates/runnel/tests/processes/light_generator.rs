@@ -13,7 +13,7 @@ fn small(scenario: &str, settings: &[&str]) -> Command {
     let mut bench = runnel("bench --json --scale 0.005 --set agents=10 --set warm_up=1s");
     bench.args(["--set", "cores = { brokers = 4, generator = 2 }"]);
     bench.args(settings.iter().flat_map(|setting| ["--set", setting]));
-    bench.arg(Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("../../scenarios/{scenario}.toml")));
+    bench.arg(Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("../../bench/scenarios/{scenario}.toml")));
     bench
 }
 

@@ -152,7 +152,7 @@ async fn a_benchmark_checks_a_certificate_against_the_name_that_its_node_adverti
         found(format!("one.test:7401 --tls {}/certs/one.test", root.path().display())).await;
         let mut bench = runnel("bench --servers one.test:7401 --tls-ca certs/ca.pem --scale 0.001");
         bench.args(["agents=2", "warm_up=0s", "measure=1s"].iter().flat_map(|setting| ["--set", setting]));
-        bench.arg(Path::new(env!("CARGO_MANIFEST_DIR")).join("../../scenarios/tokens.toml"));
+        bench.arg(Path::new(env!("CARGO_MANIFEST_DIR")).join("../../bench/scenarios/tokens.toml"));
         run(bench.current_dir(&root)).await.ok();
     })
     .await;

@@ -14,7 +14,7 @@ use crate::harness::*;
 fn bench_and_check(scenario: &str, scale: f64) -> Value {
     let _turn = Turn::wait();
     let folder = tempfile::tempdir().unwrap();
-    let file = Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("../../scenarios/{scenario}.toml"));
+    let file = Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("../../bench/scenarios/{scenario}.toml"));
     let mut bench = runnel(&format!("bench --scale {scale} --seed 1 --json --history run.history"));
     let printed = Running::start(bench.arg(file).current_dir(&folder)).end_by_itself().ok();
     Running::start(runnel("check run.history").current_dir(&folder)).end_by_itself().ok();
@@ -124,7 +124,7 @@ fn parts_meet_and_their_results_merge_with_what_a_meter_read() {
     let mut meter = start(runnel("bench --meter").args(cluster.nodes().map(|node| cluster.folder(node))));
     let mut usage = meter.read_until("until");
 
-    let file = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../scenarios/smoke.toml");
+    let file = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../bench/scenarios/smoke.toml");
     let outside = r#"outside=[{ at = "1s", for = "1s", nodes = [1], what = "nothing" }]"#;
     let part = |part| {
         let words =
@@ -164,7 +164,7 @@ fn bench_cold(scenario: &str, groups: &[&str]) -> Value {
     for setting in sizes.chain(["clients=6", "read_back=1", "read_delay=100us"].map(String::from)) {
         bench.args(["--set", &format!("cold.{setting}")]);
     }
-    bench.arg(Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("../../scenarios/{scenario}.toml")));
+    bench.arg(Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("../../bench/scenarios/{scenario}.toml")));
     let printed = Running::start(&mut bench).end_by_itself().ok();
     let figures: Value = serde_json::from_str(printed.lines().last().unwrap()).unwrap();
     assert!(figures["violations"] == 0 && figures["cold_read_back"] == 200, "{figures}");

@@ -1,4 +1,4 @@
-//! Writing and reading over HTTP, where the protocol's own suite, in `compat/`, does not look.
+//! Writing and reading over HTTP, where the protocol's own suite, in `tests/compat/`, does not look.
 
 use std::thread;
 use std::time::Duration;

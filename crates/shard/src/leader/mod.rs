@@ -3,7 +3,7 @@
 //! None of it is replicated. It is made when a replica wins a term and dropped when it stops
 //! leading, and clients then rebuild it on the next leader from their sessions and tokens.
 //!
-//! There are three layers, and each calls only downwards. `docs/architecture.md` follows one message through them.
+//! There are three layers, and each calls only downwards. `docs/internals/architecture.md` follows one message through them.
 //!
 //! | Layer | Files |
 //! |---|---|

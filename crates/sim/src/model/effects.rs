@@ -1,4 +1,4 @@
-//! The effects of an append, as `docs/protocol.md` describes them.
+//! The effects of an append, as `docs/reference/protocol.md` describes them.
 
 use runnel_proto::wire::effects::Group;
 use runnel_proto::wire::{Effects, Paused};

@@ -141,7 +141,7 @@ mod tests {
     use super::*;
     use proptest::prelude::*;
 
-    /// If this fails, the protocol between nodes has changed: see `docs/versions.md`.
+    /// If this fails, the protocol between nodes has changed: see `docs/internals/versions.md`.
     #[test]
     fn the_bytes_of_a_chunk() {
         let mut writer = ChunkWriter::new(7, 1);

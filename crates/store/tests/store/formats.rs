@@ -1,4 +1,4 @@
-//! The bytes of disk format 7. If one of these tests fails, the format has changed: see `docs/versions.md`.
+//! The bytes of disk format 7. If one of these tests fails, the format has changed: see `docs/internals/versions.md`.
 
 use std::fs;
 

@@ -98,7 +98,7 @@ impl Conversation {
         changed.map(|turn| turn.seq).collect()
     }
 
-    /// A turn as `docs/turns-reference.md` describes it.
+    /// A turn as `docs/reference/turns-reference.md` describes it.
     pub fn show(&self, turn: &Turn) -> String {
         self.show_without_content(turn).with_raw("content", &[turn.content.get()]).finish()
     }

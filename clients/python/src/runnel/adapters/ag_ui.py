@@ -1,4 +1,4 @@
-"""AG-UI on either side of a turn. docs/turns-frameworks.md is the guide.
+"""AG-UI on either side of a turn. docs/build/turns-frameworks.md is the guide.
 
 `run` answers a turn with an agent that emits AG-UI's events. `respond` serves turns to AG-UI's clients.
 """

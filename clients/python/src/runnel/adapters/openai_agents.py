@@ -1,4 +1,4 @@
-"""Answers a turn with an agent of the OpenAI Agents SDK. docs/turns-frameworks.md is the guide.
+"""Answers a turn with an agent of the OpenAI Agents SDK. docs/build/turns-frameworks.md is the guide.
 
 Each response of a model, and each result of a tool, is a step of the turn. A later attempt runs the agent
 from its beginning and is given those, so it gets to where the last one was without calling anything. None of

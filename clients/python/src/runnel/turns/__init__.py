@@ -1,6 +1,6 @@
 """Conversations in which the application writes only the function that answers one message.
 
-Start with `Turns.open`, or with `runnel.turns.fastapi.router`. docs/turns.md is the guide. The rules are in
+Start with `Turns.open`, or with `runnel.turns.fastapi.router`. docs/build/turns.md is the guide. The rules are in
 `crates/turns`, which the TypeScript client runs too.
 """
 

@@ -21,7 +21,7 @@ class _Suspension(TypedDict, total=False):
 
 
 class TurnState(_Suspension):
-    """One message and its answer. docs/turns-reference.md describes the fields."""
+    """One message and its answer. docs/reference/turns-reference.md describes the fields."""
 
     id: str
     parent: str | None

@@ -1,5 +1,5 @@
 /**
- * Reads and writes one conversation from a browser, through the HTTP routes that docs/turns-reference.md describes.
+ * Reads and writes one conversation from a browser, through the HTTP routes that docs/reference/turns-reference.md describes.
  *
  * This module imports nothing, so a page can load it as it is. Its source is the TypeScript client's
  * `src/turns/browser.ts`, and the Python client ships a compiled copy.

@@ -1,4 +1,4 @@
-"""The HTTP routes of turns, for FastAPI. docs/turns-reference.md describes them."""
+"""The HTTP routes of turns, for FastAPI. docs/reference/turns-reference.md describes them."""
 
 from __future__ import annotations
 

@@ -4,7 +4,7 @@ import enum
 
 
 class Code(enum.IntEnum):
-    """Why a call failed. See docs/errors.md."""
+    """Why a call failed. See docs/reference/errors.md."""
 
     UNSPECIFIED = 0
     BAD_REQUEST = 1

@@ -1,4 +1,4 @@
-//! A connection that speaks `docs/protocol.md` by hand, to do what the library never would: break the
+//! A connection that speaks `docs/reference/protocol.md` by hand, to do what the library never would: break the
 //! rules, use a stale token, stay with a deposed leader, or stop reading.
 
 use std::collections::VecDeque;

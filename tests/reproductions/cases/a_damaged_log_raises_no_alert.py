@@ -1,0 +1,38 @@
+"""A node finds its recent log damaged, sets its whole disk aside and rebuilds. No counter of `RunnelDamageFound` ever rises.
+
+With CONTROL=1 its index is damaged instead. The promise (docs/operate/monitoring.md): that alert tells the operator to replace a bad disk.
+"""
+
+import os
+import shutil
+import time
+from pathlib import Path
+
+from cluster import HTTP_PORT, Cluster, ip, sh
+from verdict import judge, require
+
+cluster = Cluster(3, shards=2, env=lambda node: {"RUNNEL_HTTP": f"{ip(node)}:{HTTP_PORT}"})
+cluster.cli("send", "chat", "first", check=True)
+time.sleep(12)
+for body in ("a-canary", "last"):
+    cluster.cli("send", "chat", body, check=True)
+cluster.kill(1)
+if os.environ.get("CONTROL"):
+    shutil.rmtree(f"{cluster.data(1)}/index")
+else:
+    for segment in Path(cluster.data(1), "log").glob("*.log"):
+        segment.write_bytes(segment.read_bytes().replace(b"a-canary", b"b-canary"))
+cluster.start(1)
+highest, end = 0.0, time.time() + 15
+while time.time() < end:
+    lines = sh(f"curl -s http://{ip(1)}:{HTTP_PORT}/metrics", check=False).splitlines()
+    highest = max([highest, *(float(it.split()[1]) for it in lines if it.startswith("runnel_damaged_"))])
+    time.sleep(0.1)
+require(
+    "this disk can't be trusted" in cluster.log(1, 99) and cluster.comes_to_rest(),
+    "The node has not found and mended damage.",
+)
+judge(
+    highest > 0,
+    f"The node has logged that its disk can't be trusted. The alert's counters have reached {highest}.",
+)

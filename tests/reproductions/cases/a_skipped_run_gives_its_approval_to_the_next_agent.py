@@ -1,0 +1,85 @@
+"""A handler streams one AG-UI agent, stores what it has yielded, waits, and then runs a second agent.
+
+docs/build/turns-agents.md has this recipe: begin "with `if "state" in turn.steps:`", and yield "what is stored there instead of calling the model".
+CHANGELOG.md: "A handler may call `ag_ui.run` more than once." So the second agent must ask for its own approval.
+"""
+
+# CONTROL=1 runs the first agent in every attempt. Run `clients/python/test-adapters` first, or set ADAPTERS_PATH.
+import asyncio
+import glob
+import os
+import pathlib
+import sys
+
+from cluster import Cluster
+from turn_servers import until
+from verdict import judge, require
+
+import runnel
+from runnel.turns import Turns
+
+TESTS = pathlib.Path(runnel.__file__).parents[2] / "adapter-tests"
+sys.path += [str(TESTS), *glob.glob(os.environ.get("ADAPTERS_PATH", f"{TESTS}/.venv/lib/*/site-packages"))]
+try:
+    from ag_ui import core
+
+    from runnel.adapters import ag_ui
+except ImportError as error:
+    require(False, f"This needs the adapters' packages. Set ADAPTERS_PATH. {error}")
+
+done = []
+
+
+def agent_that_asks(deed):
+    async def agent(input):
+        ids = {"thread_id": input.thread_id, "run_id": input.run_id}
+        if not input.resume:
+            question = core.Interrupt(id="approval", reason="confirmation", message=deed)
+            yield core.RunFinishedEvent(
+                **ids, outcome=core.RunFinishedInterruptOutcome(interrupts=[question])
+            )
+            return
+        if input.resume[0].payload is True:
+            done.append(deed)
+        yield core.TextMessageChunkEvent(message_id="m", delta="Done. ")
+        yield core.RunFinishedEvent(**ids)
+
+    return agent
+
+
+async def answer(turn):
+    parts = []
+    if "state" in turn.steps and not os.environ.get("CONTROL"):
+        for part in turn.steps["state"]:
+            yield part
+    else:
+        async for part in ag_ui.run(agent_that_asks("look up the order"), turn):
+            parts.append(part)
+            yield part
+        await turn.step("state", lambda: parts)
+    await turn.wait("next", {"message": "go on"})
+    async for part in ag_ui.run(agent_that_asks("cancel the order"), turn):
+        yield part
+
+
+async def main():
+    cluster, asked = Cluster(3, shards=1), []
+    async with runnel.Client(cluster.servers) as client:
+        turns = await Turns.open(client)
+        _server = asyncio.create_task(turns.serve(answer))
+        await turns.send("c", "About order 7", id="a")
+
+        async def at_rest():
+            return [turn for turn in await turns.read("c") if turn["ended_at"] or turn["wait"]]
+
+        while (found := await until(at_rest, 30)) and (wait := found[0]["wait"]):
+            asked.append(wait["prompt"]["message"])
+            await turns.reply("c", "a", asked[-1] != "cancel the order", name=wait["name"])
+        require(found and found[0]["status"] == "completed", "The turn did not complete.")
+        judge(
+            "cancel the order" not in done,
+            f"The user was asked {asked}, and the agents did {sorted(set(done))}.",
+        )
+
+
+asyncio.run(main())

@@ -1,0 +1,68 @@
+"""Two servers have the tutorial's check for poison messages, and are restarted. One poison message comes among twenty answers of 20 s.
+
+docs/build/turns.md: "To do without an operator, raise an exception when `turn.failures` is 3 or more." So the poison message must end as `failed`.
+"""
+
+# CONTROL=1 has no innocent turn.
+import asyncio
+import collections
+import logging
+import os
+import sys
+
+import runnel
+from runnel.turns import Turns
+
+INNOCENT = [f"innocent-{number}" for number in range(0 if os.environ.get("CONTROL") else 20)]
+
+
+async def answer(turn):
+    if turn.failures >= 3:
+        raise RuntimeError("this message has killed three servers")
+    if turn.content == "crash":
+        await asyncio.sleep(0.5)
+        os._exit(139)
+    for number in range(len(turn.resume().split()), 200):
+        await asyncio.sleep(0.1)
+        yield f"{number} "
+
+
+async def serve(servers):
+    logging.disable(logging.CRITICAL)
+    async with runnel.Client(servers) as client:
+        await (await Turns.open(client)).serve(answer)
+
+
+async def supervise(servers):
+    while True:
+        await (await asyncio.create_subprocess_exec(sys.executable, __file__, servers)).wait()
+
+
+async def main():
+    from cluster import Cluster
+    from turn_servers import statuses, until
+    from verdict import judge, require
+
+    cluster = Cluster(3, shards=3)
+    async with runnel.Client(cluster.servers) as client:
+        turns = await Turns.open(client)
+        _supervisors = [asyncio.create_task(supervise(cluster.servers)) for _ in range(2)]
+        await asyncio.sleep(3)
+        for name in INNOCENT:
+            await turns.send(name, "hello")
+        await asyncio.sleep(1)
+        await turns.send("poison", "crash")
+
+        async def ends():
+            found = [(await statuses(turns, name))[0] for name in ("poison", *INNOCENT)]
+            return found if set(found) <= {"failed", "parked", "completed"} else None
+
+        found = await until(ends, 120)
+        require(found and found[0] != "completed", "The turns did not end.")
+        judge(
+            found[0] == "failed",
+            f"The poison message is {found[0]}, and the innocent turns are {dict(collections.Counter(found[1:]))}.",
+        )
+
+
+asyncio.run(serve(sys.argv[1]) if sys.argv[1:] else main())
