@@ -50,8 +50,11 @@ async def node(folder: Path) -> AsyncIterator[runnel.Client]:
     with open(Path(tempfile.gettempdir(), f"runnel-stored-node-{os.getuid()}"), "w") as lock:
         fcntl.flock(lock, fcntl.LOCK_EX)
         command = [os.environ["RUNNEL"], "serve", "--listen", ADDRESS, "--data", str(folder), "--shards", "1"]
+        is_new = not folder.exists()
         with subprocess.Popen(command) as process:
             try:
+                if is_new:
+                    subprocess.run([command[0], "cluster", "init", "--servers", ADDRESS], check=True)
                 async with runnel.Client(ADDRESS, timeout=PATIENCE) as client:
                     yield client
             finally:

@@ -149,6 +149,15 @@ async fn assert_migrates_whole(name: &str) {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn killed_folders_of_format_7_open_as_they_are() {
+    isolated(async |_| {
+        let root = unpack("format-7-34fe1255");
+        assert_opens_whole(root.path(), root.path()).await;
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn killed_folders_of_format_6_open_as_they_are() {
     isolated(async |_| {
         let root = unpack("format-6-a6452b6b");
@@ -207,36 +216,41 @@ async fn copied_folders_of_format_5_are_backed_up_and_restored() {
     .await;
 }
 
-/// `scripts/record-bucket` wrote this one.
+/// `scripts/record-bucket` wrote these fixtures.
+async fn assert_cold_history_reads_back(name: &str) {
+    let (root, bucket) = (unpack(name), Bucket::start().await);
+    let root = root.path();
+    assert!(bucket.put("bucket", "").await);
+    for file in disk::files(&root.join("bucket")) {
+        let (key, body) =
+            (file.strip_prefix(root).unwrap().to_str().unwrap(), format!("@{}", file.display()));
+        until("the bucket takes a pack", async || bucket.put(key, &body).await).await;
+    }
+    let _nodes = PORTS.map(|port| {
+        let mut serve = runnel(&format!("serve --data {port} --listen 127.0.0.1:{port} --join {JOIN}"));
+        Running::start(bucket.introduce_to(&mut serve).current_dir(root))
+    });
+    until_healthy().await;
+    let answers: Vec<Value> = serde_json::from_slice(&fs::read(root.join("answers.json")).unwrap()).unwrap();
+    // These folders are copies from another boot, so a prune needs an operator's word.
+    let prune = "cluster prune-bucket --abandon-other-copies";
+    for step in ["cluster status", "cluster erase --timeout 50s", prune] {
+        run(bucket.introduce_to(&mut runnel(step))).await.ok();
+        for answer in &answers {
+            let read = call(&format!("read {} --topic {}", answer["channel"], answer["topic"])).await;
+            assert_says_the_same(&read.json_lines().into(), &answer["messages"]);
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn cold_history_of_format_7_reads_back_before_and_after_an_erase_and_a_prune() {
+    isolated(async |_| assert_cold_history_reads_back("format-7-34fe1255-bucket").await).await;
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn cold_history_of_format_6_reads_back_before_and_after_an_erase_and_a_prune() {
-    isolated(async |_| {
-        let (root, bucket) = (unpack("format-6-a6452b6b-bucket"), Bucket::start().await);
-        let root = root.path();
-        assert!(bucket.put("bucket", "").await);
-        for file in disk::files(&root.join("bucket")) {
-            let (key, body) =
-                (file.strip_prefix(root).unwrap().to_str().unwrap(), format!("@{}", file.display()));
-            until("the bucket takes a pack", async || bucket.put(key, &body).await).await;
-        }
-        let _nodes = PORTS.map(|port| {
-            let mut serve = runnel(&format!("serve --data {port} --listen 127.0.0.1:{port} --join {JOIN}"));
-            Running::start(bucket.introduce_to(&mut serve).current_dir(root))
-        });
-        until_healthy().await;
-        let answers: Vec<Value> =
-            serde_json::from_slice(&fs::read(root.join("answers.json")).unwrap()).unwrap();
-        // These folders are copies from another boot, so a prune needs an operator's word.
-        let prune = "cluster prune-bucket --abandon-other-copies";
-        for step in ["cluster status", "cluster erase --timeout 50s", prune] {
-            run(bucket.introduce_to(&mut runnel(step))).await.ok();
-            for answer in &answers {
-                let read = call(&format!("read {} --topic {}", answer["channel"], answer["topic"])).await;
-                assert_says_the_same(&read.json_lines().into(), &answer["messages"]);
-            }
-        }
-    })
-    .await;
+    isolated(async |_| assert_cold_history_reads_back("format-6-a6452b6b-bucket").await).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

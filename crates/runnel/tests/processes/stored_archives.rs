@@ -70,6 +70,24 @@ async fn archives_of_format_6_restore_whole_and_take_further_backups() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn archives_of_format_7_restore_whole_and_take_further_backups() {
+    isolated(async |_| {
+        let root = unpack("archives-7-34fe1255");
+        let root = root.path();
+        assert_restores(root, "--as-copy --from gone-back", "last-answers.json").await;
+        for archive in ["plain", "encrypted --key-file key"] {
+            command(root, &format!("backup verify {archive}")).await.ok();
+            assert_restores(root, &format!("--as-copy --from {archive}"), "answers.json").await;
+            let node = serve(root, "data");
+            command(root, &format!("backup --deadline 50s --to {archive}")).await.ok();
+            drop(node);
+            assert_restores(root, &format!("--as-copy --from {archive}"), "last-answers.json").await;
+        }
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_backup_takes_over_none_of_the_wrong_messages_that_one_of_format_6_may_have() {
     isolated(async |_| {
         let root = unpack(FIXTURE);
