@@ -1,6 +1,7 @@
 """Streams thousands of answers at once through turns and through bare channels, and checks every one.
 
-docs/reference/benchmarks.md#turns describes the load and the report. All processes read the same monotonic clock.
+docs/reference/benchmarks.md#turns describes the load and the report. All processes
+read the same monotonic clock.
 """
 
 from __future__ import annotations

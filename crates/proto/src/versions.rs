@@ -6,9 +6,9 @@ use std::fmt;
 /// Of the protocol between clients and nodes.
 pub const CLIENT_PROTOCOL: Versions = Versions { oldest: 2, newest: 2 };
 /// Of all that passes between nodes, entries and shard transfers included.
-pub const NODE_PROTOCOL: Versions = Versions { oldest: 8, newest: 8 };
+pub const NODE_PROTOCOL: Versions = Versions { oldest: 9, newest: 9 };
 /// Of everything in a data folder.
-pub const DISK_FORMAT: Versions = Versions { oldest: 5, newest: 7 };
+pub const DISK_FORMAT: Versions = Versions { oldest: 5, newest: 8 };
 
 /// A range of versions, with both of its ends.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

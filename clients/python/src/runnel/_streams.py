@@ -39,7 +39,7 @@ class Producer(NamedTuple):
 
 
 class Verdict(enum.Enum):
-    """What became of an append. Only the first two change the channel. docs/reference/protocol.md has the rules."""
+    """What became of an append. Only the first two change the channel. See docs/reference/protocol.md."""
 
     ADDED = pb.Appended.ADDED
     CREATED = pb.Appended.CREATED

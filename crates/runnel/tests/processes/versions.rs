@@ -70,7 +70,7 @@ async fn is_refused(rewrite: impl FnOnce(&Path), kept: &[&str], words: &[&str]) 
 
 fn set_format(folder: &Path, format: u32) {
     edit(&folder.join("identity"), |bytes| {
-        assert_eq!(bytes[4..8], 7u32.to_le_bytes());
+        assert_eq!(bytes[4..8], 8u32.to_le_bytes());
         bytes[4..8].copy_from_slice(&format.to_le_bytes());
         let length = bytes.len();
         seal(bytes, 4..length, 0);
@@ -85,7 +85,7 @@ async fn a_folder_of_an_earlier_format_is_refused() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_folder_of_a_later_format_is_refused() {
-    is_refused(|folder| set_format(folder, 8), &[""], &["has format 8", "reads format 5", "later release"])
+    is_refused(|folder| set_format(folder, 9), &[""], &["has format 9", "reads format 5", "later release"])
         .await;
 }
 
@@ -251,23 +251,23 @@ async fn a_node_that_shares_no_version_is_told_and_logged_once_while_the_others_
     cluster.kill(NODE).unwrap();
 
     for (versions, said, remedy) in [
-        ([7, 7], "speaks version 7 of", "upgrade that node"),
-        ([9, 10], "version 9 to 10", "upgrade this node"),
+        ([8, 8], "speaks version 8 of", "upgrade that node"),
+        ([10, 11], "version 10 to 11", "upgrade this node"),
     ] {
         for _ in 0..100 {
             let mut stream = greet(cluster.address(first), versions[0], &greeting(id, NODE, versions));
             let answer = read_frame(&mut stream).unwrap();
-            assert!(answer.windows(4).any(|field| field == [0x70, 8, 0x78, 8]), "it states its range");
+            assert!(answer.windows(4).any(|field| field == [0x70, 9, 0x78, 9]), "it states its range");
         }
         let [line] = lines_with(&cluster, first, said).try_into().unwrap();
         let address = cluster.address(NODE).to_string();
-        assert!(["ERROR", &address, "this node speaks 8", remedy].iter().all(|w| line.contains(w)), "{line}");
+        assert!(["ERROR", &address, "this node speaks 9", remedy].iter().all(|w| line.contains(w)), "{line}");
     }
 
-    answer_at(cluster.address(NODE), greeting(id, NODE, [10, 10]));
+    answer_at(cluster.address(NODE), greeting(id, NODE, [12, 12]));
     for node in cluster.others(NODE) {
-        until("the dialler says so", async || !lines_with(&cluster, node, "version 10").is_empty()).await;
-        throughout(QUIET, async || assert_eq!(lines_with(&cluster, node, "version 10").len(), 1)).await;
+        until("the dialler says so", async || !lines_with(&cluster, node, "version 12").is_empty()).await;
+        throughout(QUIET, async || assert_eq!(lines_with(&cluster, node, "version 12").len(), 1)).await;
     }
     traffic.finish().await;
 }
@@ -277,7 +277,7 @@ async fn a_later_node_that_also_speaks_this_version_is_taken_as_a_peer() {
     let mut cluster = Cluster::start(3);
     let id = cluster.client().await.ready().await.unwrap().id;
     cluster.kill(NODE).unwrap();
-    let mut stream = greet(cluster.address(NodeId(1)), 8, &greeting(id, NODE, [8, 10]));
+    let mut stream = greet(cluster.address(NodeId(1)), 9, &greeting(id, NODE, [9, 11]));
     read_frame(&mut stream).expect("a greeting");
     read_frame(&mut stream).expect("a beat, which a node that is refused never gets");
     assert_eq!(lines_with(&cluster, NodeId(1), "protocol between nodes"), [""; 0]);
@@ -287,10 +287,10 @@ async fn a_later_node_that_also_speaks_this_version_is_taken_as_a_peer() {
 async fn a_new_node_says_that_its_peer_is_of_another_release() {
     let root = tempfile::tempdir().unwrap();
     let [own, other] = free_addresses(2).unwrap().try_into().unwrap();
-    answer_at(other, greeting(0, NodeId(0), [9, 9]));
+    answer_at(other, greeting(0, NodeId(0), [10, 10]));
     let mut serve = runnel(&format!("serve --data node --listen {own} --peers {own},{other}"));
     let ended = run(serve.current_dir(&root)).await;
-    ended.failed(1, &format!("{other} speaks version 9")).failed(1, "this node speaks 8: upgrade this node");
+    ended.failed(1, &format!("{other} speaks version 10")).failed(1, "this node speaks 9: upgrade this node");
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -1,4 +1,4 @@
-//! The bytes of disk format 7. If one of these tests fails, the format has changed: see `docs/internals/versions.md`.
+//! The bytes of disk format 8. If one of these tests fails, the format has changed: see `docs/internals/versions.md`.
 
 use std::fs;
 
@@ -30,7 +30,7 @@ fn the_identity_file() {
     Folder::lock(directory.path()).unwrap().save_identity(&identity).unwrap();
     assert_eq!(
         hex(&fs::read(directory.path().join("identity")).unwrap()),
-        "1cda9102070000000907000000000000001203613a311a0b0909000000000000001001"
+        "a306195d080000000907000000000000001203613a311a0b0909000000000000001001"
     );
 }
 

@@ -1,7 +1,7 @@
 """Conversations in which the application writes only the function that answers one message.
 
-Start with `Turns.open`, or with `runnel.turns.fastapi.router`. docs/build/turns.md is the guide. The rules are in
-`crates/turns`, which the TypeScript client runs too.
+Start with `Turns.open`, or with `runnel.turns.fastapi.router`. docs/build/turns.md is the guide. The rules
+are in `crates/turns`, which the TypeScript client runs too.
 """
 
 from ._attempt import Fail, Handler, Postpone, Turn

@@ -211,7 +211,7 @@ class Turns:
         return int(await self._link.ask("delete_all", folder=folder))
 
     async def metrics(self) -> str:
-        """This server's metrics for the topic, in Prometheus's text format. See docs/operate/monitoring.md."""
+        """This server's metrics for the topic, in Prometheus's format. See docs/operate/monitoring.md."""
         return str(await self._link.ask("metrics"))
 
     async def serve(
