@@ -163,8 +163,11 @@ async def completed(turns: Turns, name: str, count: int = 1) -> None:
     await until(has_come)
 
 
+@pytest.mark.parametrize(
+    "unflagged_steps", [[], ['{"type":"step","result":"secret"}', '{"result": "secret", "type": "step"}']]
+)
 async def test_only_a_token_with_consume_reads_steps_and_headers(
-    guarded: Cluster, clean_loop: None, monkeypatch: pytest.MonkeyPatch
+    unflagged_steps: list[str], guarded: Cluster, clean_loop: None, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     async def answer(turn: Turn) -> AsyncIterator[str]:
         await turn.step("look up", lambda: "secret result")
@@ -184,7 +187,9 @@ async def test_only_a_token_with_consume_reads_steps_and_headers(
 
     async def check() -> None:
         seen = [text async for text in reads("ada --read --prefix ada/")]
-        assert not [text for text in seen if "No." not in text or "secret" in text]
+        # Only a topic that holds turns hides the headers of other messages.
+        secret = "secret" if unflagged_steps else "secret result"
+        assert not [text for text in seen if "No." not in text or secret in text]
         seen = [text async for text in reads("auditor --consume --group audit")]
         assert all("secret result" in text for text in seen) and "secret header" in seen[0]
 
@@ -203,10 +208,27 @@ async def test_only_a_token_with_consume_reads_steps_and_headers(
         spawn((turns := await Turns.open(ops)).serve(answer))
         await turns.send("ada/1", "Refund it", headers={"key": "secret header"})
         await completed(turns, "ada/1")
+        # An earlier release stored its steps without the flag, and a copy may be spelled in any way.
+        for step in unflagged_steps:
+            await ops.send("ada/1", step, topic="turns")
+        if not unflagged_steps:
+            await ops.admin.set_topic("turns", holds_turns=False)
     await check()
     # The records now come from the disk.
     restart()
     await check()
+
+
+async def test_all_readers_agree_on_a_conversation_with_a_private_message(
+    guarded: Cluster, clean_loop: None
+) -> None:
+    async with client_of_turns(guarded, "ops --admin") as ops, client_of_turns(guarded, "ada --read") as ada:
+        turns, flag = await Turns.open(ops), {"runnel-private": ""}
+        await turns.send("c", "?", id="a")
+        with pytest.raises(runnel.Refused, match="BAD_REQUEST"):
+            await turns.send("c", "?", headers=flag)
+        await ops.send("c", '{"type":"message","id":"b"}', topic="turns", headers=flag)
+        assert await statuses(turns) == await statuses(Turns(ada, "turns")) == ["queued"]
 
 
 async def test_a_quota_delays_a_turn_s_records_and_repeats_nothing(

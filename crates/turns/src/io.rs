@@ -12,7 +12,10 @@ use futures_util::future::{BoxFuture, Either, select, try_join_all};
 use runnel_client_core::{
     Channel, Failure, Held, HoldId, HoldOperation, Instant, MemberId, Operation, Outcome, Pool, Reply,
 };
-use runnel_proto::wire::{Append, Appended, ChannelInfo, Cluster, Follow, Followed, Send as Outgoing};
+use runnel_proto::name::PRIVATE_HEADER;
+use runnel_proto::wire::{
+    Append, Appended, ChannelInfo, Cluster, Follow, Followed, Header, Send as Outgoing,
+};
 use runnel_proto::{Code, Error, Position, ShardId};
 
 use crate::json::Object;
@@ -93,6 +96,12 @@ pub fn unless<T>(codes: &[Code], outcome: Outcome<T>) -> Outcome<Option<T>> {
 
 pub fn outgoing(record: Object) -> Outgoing {
     Outgoing { body: record.finish().into(), headers: Vec::new() }
+}
+
+/// A record that only the conversation's handlers can read. The flag takes [`PRIVATE_HEADER`]'s length of its room.
+pub fn private(record: Object) -> Outgoing {
+    let flag = Header { name: PRIVATE_HEADER.into(), ..Header::default() };
+    Outgoing { headers: vec![flag], ..outgoing(record) }
 }
 
 /// Runs both until one has ended.

@@ -23,7 +23,7 @@ use super::intake::{Leave, check_intake, take_share};
 use super::leading::Leading;
 use super::query::{Condition, JoinCall, PageCall, PageKind, Query, Scope, Wanted};
 use super::rate_limit::{Caller, Need};
-use super::redaction::is_redacted;
+use super::redaction::Redaction;
 use super::reply_to::ReplyTo;
 use super::rights::{check_rights, check_room, check_room_to_wait};
 use super::target::{Target, target, topic, topic_of_channel};
@@ -62,9 +62,8 @@ impl Leading<'_> {
             return self.defer(connection, generation, call);
         }
         let deadline = Deadline::new(self.cx.now, call.timeout);
-        let is_redacted = is_redacted(connection, call, &self.cx);
-        let reply_to =
-            ReplyTo { connection, session, generation, number: call.number, deadline, is_redacted };
+        let redaction = Redaction::of(connection, call, &self.cx);
+        let reply_to = ReplyTo { connection, session, generation, number: call.number, deadline, redaction };
         if call.number == 0 || call.awaited > MAX_AWAITED {
             return self.cx.refuse(
                 connection,

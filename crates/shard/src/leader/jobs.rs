@@ -49,7 +49,7 @@ impl Leading<'_> {
                         answer::Kind::Refused(not_held(first, end))
                     }
                     Ok(messages) => answer::Kind::Page(Page {
-                        messages: reply_to.visible(messages),
+                        messages: reply_to.redaction.apply(messages),
                         end: Some(end),
                         generation,
                     }),

@@ -140,7 +140,11 @@ pub fn begin_read(
         cx.answer(
             reply_to.connection,
             reply_to.number,
-            answer::Kind::Page(Page { messages: reply_to.visible(messages), end: Some(end), generation }),
+            answer::Kind::Page(Page {
+                messages: reply_to.redaction.apply(messages),
+                end: Some(end),
+                generation,
+            }),
         );
         return Ok(());
     }

@@ -2,6 +2,7 @@
 
 use runnel_model::ids::{ConnectionId, SessionId};
 
+use super::redaction::Redaction;
 use crate::context::Deadline;
 
 /// One call. Its answer is dropped if the session has been bound again since, as `generation` shows.
@@ -12,8 +13,7 @@ pub struct ReplyTo {
     pub generation: u64,
     pub number: u64,
     pub deadline: Deadline,
-    /// Whether the answer's messages must be [redacted](super::redaction).
-    pub is_redacted: bool,
+    pub redaction: Redaction,
 }
 
 /// Names a follow.

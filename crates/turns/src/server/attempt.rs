@@ -15,7 +15,7 @@ use super::draft::{Draft, Ending, Step};
 use super::worker::Worker;
 use super::{Server, suspects};
 use crate::conversation::{Conversation, Want};
-use crate::io::{Event, outgoing, race, refused, unless};
+use crate::io::{Event, outgoing, private, race, refused, unless};
 use crate::json::{Object, encode};
 use crate::patience::Patience;
 use crate::transcript::Turn;
@@ -190,7 +190,7 @@ impl Worker<'_> {
     /// Stores a step's record, or else confirms the loan. A refusal can hold that up for long, so it looks out for a stop.
     async fn take_step(&mut self, record: Option<Object>, draft: &Watched<Draft>) -> Outcome<()> {
         let (loan, pulse, channel) = (self.loan, self.pulse, self.conversation.channel());
-        let message = record.map(outgoing);
+        let message = record.map(private);
         let append =
             message.clone().map(|it| self.fenced(Append { messages: vec![it], ..Append::default() }));
         let mut step = pin!(async {

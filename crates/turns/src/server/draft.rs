@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use futures_channel::oneshot;
 use runnel_client_core::Outcome;
+use runnel_proto::name::PRIVATE_HEADER;
 use runnel_proto::{Code, Error};
 use serde::Deserialize;
 use serde_json::Number;
@@ -242,13 +243,14 @@ impl Draft {
                 }
                 let record =
                     Object::of_type("step").with("id", &self.id).with("name", &name).with("result", &result);
-                check_size("a step's result, with its name,", record.bytes(), self.max_record_bytes)?;
+                let room = self.max_record_bytes.saturating_sub(PRIVATE_HEADER.len());
+                check_size("a step's result, with its name,", record.bytes(), room)?;
                 if let Some(usage) = usage.filter(|_| !self.results.contains_key(&name)) {
                     self.add_usage(usage)?;
                 }
                 // The step never runs again, so its usage waits for the output's next record only if it does not fit.
                 let with_usage = (self.usage_version > 0).then(|| self.with_usage(record.clone()));
-                let record = with_usage.filter(|it| it.bytes() <= self.max_record_bytes).unwrap_or(record);
+                let record = with_usage.filter(|it| it.bytes() <= room).unwrap_or(record);
                 self.results.insert(name.clone(), result);
                 return Ok(Some(self.add_step(Some((name, record)))));
             }

@@ -212,7 +212,8 @@ impl Follows {
             self.parking.linger(slot, &mut cx.state.table, now);
             cx.timers.arm(Timer::Follows);
         }
-        let followed = view.answer(&record, self.all[&id].reply_to.visible(messages), &cx.state.summary);
+        let followed =
+            view.answer(&record, self.all[&id].reply_to.redaction.apply(messages), &cx.state.summary);
         self.answer(id, answer::Kind::Followed(Box::new(followed)), cx);
     }
 
