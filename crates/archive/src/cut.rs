@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use futures_util::future::join_all;
 use runnel_client::{BackupConnection, Builder};
-use runnel_proto::versions::DISK_FORMAT;
+use runnel_proto::versions::{DISK_FORMAT, FIRST_ROLLING_FORMAT};
 use runnel_proto::wire::backup_status::{Cut, Stage};
 use runnel_proto::wire::backup_step::Kind;
 use runnel_proto::wire::{BackupStatus, BackupStep, Cluster};
@@ -143,7 +143,7 @@ impl Attempt<'_> {
             join_all(self.nodes.iter_mut().map(|node| timeout(patience, node.connection.step(step)))).await;
         for (node, answer) in std::mem::take(&mut self.nodes).into_iter().zip(answers) {
             match answer.map(|answer| answer.map_err(node_error)) {
-                Ok(Ok(status)) if status.format != DISK_FORMAT.newest => {
+                Ok(Ok(status)) if !(FIRST_ROLLING_FORMAT..=DISK_FORMAT.newest).contains(&status.format) => {
                     let (address, format) = (node.address, status.format);
                     return Err(Error::Refused(format!(
                         "{address} has disk format {format}. Use the nodes' own release"

@@ -94,6 +94,8 @@ pub enum Operation {
     SplitShard(ShardId),
     /// Sets whether shards split by themselves.
     SetAutoSplit(bool),
+    /// Ends an upgrade, by requiring this format of every member.
+    Finalize(u32),
     /// Gives the cluster a bucket for cold history, as `s3://BUCKET/PREFIX`.
     SetBucket(String),
     /// Sets for how long a channel is quiet before its messages move there.
@@ -249,6 +251,7 @@ impl Operation {
             Operation::SetHealAfter(span) => return administer(admin::Kind::HealAfter(millis(span))),
             Operation::SetEraseWithin(span) => return administer(admin::Kind::EraseWithin(millis(span))),
             Operation::SplitShard(shard) => return administer(admin::Kind::SplitShard(shard.0)),
+            Operation::Finalize(format) => return administer(admin::Kind::Finalize(format)),
             Operation::SetAutoSplit(is_on) => return administer(admin::Kind::AutoSplit(is_on)),
             Operation::SetBucket(address) => return administer(admin::Kind::Bucket(address)),
             Operation::SetColdAfter(span) => return administer(admin::Kind::ColdAfter(millis(span))),

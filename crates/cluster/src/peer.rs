@@ -512,6 +512,12 @@ pub struct Health {
     /// Its disk was very slow when it last read messages for clients.
     #[prost(bool, tag = "1350")]
     pub reads_crawl: bool,
+    /// The newest format that its release reads.
+    #[prost(uint32, tag = "14")]
+    pub newest_format: u32,
+    /// The format with which its folder is durably stamped, or 0 until its driver has said so.
+    #[prost(uint32, tag = "15")]
+    pub stamp: u32,
     /// How much it prefers that others lead.
     #[prost(enumeration = "Reluctance", tag = "170")]
     pub reluctance: i32,

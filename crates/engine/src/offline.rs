@@ -277,6 +277,8 @@ pub fn refound(before: &Cluster, id: u64, founders: Vec<Member>, highest: u64, n
         shard_places: cluster.shard_places,
         last_node: cluster.last_node,
         epoch: cluster.epoch,
+        active_format: cluster.active_format,
+        required_format: cluster.required_format,
         replaced_ids: cluster.replaced_ids,
         replaced_epochs: cluster.replaced_epochs,
         surviving_disks: cluster.surviving_disks,

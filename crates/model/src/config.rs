@@ -135,6 +135,8 @@ pub struct Config {
     /// A disk that knows of no other member serves only once an operator has vouched for it. It is off on a node that has
     /// `--alone`, whose comment in `serve.rs` says when to give that (journal 1330).
     pub waits_when_alone: bool,
+    /// The newest format that the node reads. Tests raise it in order to play the next release.
+    pub newest_format: u32,
     /// Where the node serves HTTP, or empty. It only reports this in its status, so that consoles can link to each other.
     pub http_address: String,
     /// Hashes of where the data folder is, and of where it was at its first start. The node only reports them.
@@ -183,6 +185,7 @@ impl Default for Config {
             extent_bytes: 1 << 20,
             excuse_after: Duration::from_secs(7),
             waits_when_alone: false,
+            newest_format: runnel_proto::versions::DISK_FORMAT.newest,
             http_address: String::new(),
             place: 0,
             first_place: 0,

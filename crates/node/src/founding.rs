@@ -405,6 +405,11 @@ impl Search<'_> {
         let answer = question.ask(self.own_ip, peer, self.config.tls.as_deref());
         if let Ok(greeting) = &answer {
             versions::check(peer, greeting.versions()).map_err(Error::Config)?;
+            let (required, newest) =
+                (greeting.cluster.as_ref().map_or(0, Cluster::stamp), self.config.newest_format());
+            if required > newest {
+                return Err(Error::Outdated { required, newest });
+            }
         }
         Ok(answer)
     }

@@ -115,6 +115,17 @@ pub enum Error {
     /// The broker has found that the disk is an old one, or contradicts itself, so none of it may be kept.
     #[error("{0}")]
     Distrusted(String),
+    /// The cluster has finalized an upgrade to a later release.
+    #[error(
+        "the cluster has been finalized at format {required}, and this runnel reads formats only up to {newest}. \
+         Start the release that the other nodes run"
+    )]
+    Outdated {
+        /// The cluster's format.
+        required: u32,
+        /// The newest that this release reads.
+        newest: u32,
+    },
     /// The disk has failed, or the folder can't be used.
     #[error(transparent)]
     Store(#[from] runnel_store::Error),
@@ -130,7 +141,7 @@ pub fn run(config: Config, stop: Arc<AtomicBool>) -> Result<(), Error> {
     if config.is_exposed() {
         tracing::warn!("--insecure: whoever reaches {} can read and change everything", config.listen);
     }
-    let folder = Folder::lock(&config.data)?;
+    let folder = Folder::lock_up_to(&config.data, config.newest_format())?;
     // This comes before listening, since the address may be a new node's by now.
     if let Ok(Some(Identity { address, cluster: Some(first), latest: Some(latest), .. })) = folder.identity()
         && let Some(node) = member_at(&first, &address).filter(|&node| latest.has_removed(node))
@@ -304,11 +315,16 @@ impl Process<'_> {
         (membership.proven_mark, membership.damage_found) = (self.proven_mark, self.damage_found);
         // A cluster that has only just been founded cannot have grown.
         membership.waits_when_alone = !self.config.runs_alone() && !self.is_new;
+        let stamp = membership.stamp.clone();
         let remember = || {
             for change in &changes {
-                let latest = Some(changes.try_iter().last().unwrap_or(change));
-                if let Err(error) = folder.save_identity(&Identity { latest, ..identity.clone() }) {
-                    tracing::warn!(%error, "can't note the cluster's new members beside the log");
+                let latest = changes.try_iter().last().unwrap_or(change);
+                let format = latest.stamp();
+                match folder.save_identity(&Identity { latest: Some(latest), ..identity.clone() }) {
+                    Ok(()) => _ = stamp.fetch_max(format, std::sync::atomic::Ordering::Relaxed),
+                    Err(error) => {
+                        tracing::warn!(%error, "can't note the cluster's description beside the log")
+                    }
                 }
             }
         };

@@ -4,6 +4,8 @@
 //! Nothing here makes the engine wait for a disk or a name.
 
 use std::net::IpAddr;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::{Duration, Instant};
 
 use crossbeam_channel::{Receiver, Sender};
@@ -20,7 +22,7 @@ use crate::{Config, Error, versions};
 
 /// A node that has been out of touch for this long asks around. Restarts and failovers take less.
 const OUT_OF_TOUCH: Duration = Duration::from_secs(2);
-const ASK_FOR_ZONE: Duration = Duration::from_secs(1);
+const ASK_AGAIN: Duration = Duration::from_secs(1);
 
 pub struct Membership<'a> {
     config: &'a Config,
@@ -30,6 +32,9 @@ pub struct Membership<'a> {
     latest: Cluster,
     /// To the thread that writes the identity.
     to_remember: Sender<Cluster>,
+    /// The format with which that thread is known to have stamped the folder.
+    pub stamp: Arc<AtomicU32>,
+    stamp_asked_at: Instant,
     pub has_served: bool,
     /// The node has been a member while this process ran, so a removal is meant for it and not for a predecessor.
     pub was_member: bool,
@@ -74,6 +79,8 @@ impl<'a> Membership<'a> {
             config,
             node,
             own_ip,
+            stamp: Arc::new(AtomicU32::new(latest.stamp())),
+            stamp_asked_at: in_touch_at,
             latest,
             to_remember,
             has_served,
@@ -97,12 +104,16 @@ impl<'a> Membership<'a> {
 
     /// To be called a few times a second. `has_links` says whether any other node is connected.
     pub fn keep(&mut self, broker: &mut Node, has_links: bool, now: Instant) -> Result<(), Error> {
+        if let Some(required) = broker.unreadable_format() {
+            return Err(Error::Outdated { required, newest: self.config.newest_format() });
+        }
         self.has_served |= broker.serves();
         if self.has_served && (has_links || broker.cluster().members.len() == 1) {
             self.in_touch_at = now;
         }
         self.ask_around(broker, now);
         self.remember(broker);
+        self.keep_stamp(broker, now);
         if broker.is_removed() {
             self.removed_at = broker.time_since_removal().and_then(|since| now.checked_sub(since));
             self.is_data_spare =
@@ -115,7 +126,7 @@ impl<'a> Membership<'a> {
         let zone = &self.config.zone;
         let has_other_zone = broker.cluster().member(self.node).is_some_and(|member| member.zone != *zone);
         // A node that does not serve yet may go by an old description.
-        if has_other_zone && !zone.is_empty() && self.has_served && now >= self.zone_asked_at + ASK_FOR_ZONE {
+        if has_other_zone && !zone.is_empty() && self.has_served && now >= self.zone_asked_at + ASK_AGAIN {
             self.zone_asked_at = now;
             broker.ask_for_zone(zone.clone());
         }
@@ -148,6 +159,16 @@ impl<'a> Membership<'a> {
             self.to_remember.send(cluster.clone()).expect("the thread outlasts this");
         }
         self.latest = cluster.clone();
+    }
+
+    /// Has the folder stamped as the cluster requires. A full disk may fail that, so it is asked for until it has happened.
+    fn keep_stamp(&mut self, broker: &mut Node, now: Instant) {
+        let stamp = self.stamp.load(Ordering::Relaxed);
+        broker.set_stamp(stamp);
+        if stamp < self.latest.stamp() && now >= self.stamp_asked_at + ASK_AGAIN {
+            self.stamp_asked_at = now;
+            self.to_remember.send(self.latest.clone()).expect("the thread outlasts this");
+        }
     }
 
     /// The broker calls only the few nodes that it depends on, and all of those may have been replaced.

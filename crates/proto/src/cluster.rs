@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 
+use crate::versions::FIRST_ROLLING_FORMAT;
 use crate::wire::{Cluster, Group, Member, NodeStatus, ReplicaStatus, Shard, Topic};
 use crate::{Code, Error, NodeId, ShardId, name};
 
@@ -17,6 +18,17 @@ pub fn parse_cluster_id(text: &str) -> Result<u64, Error> {
 }
 
 impl Cluster {
+    /// The newest format in which anything may be logged, stored or sent. Only writers may ask this. A node must read every
+    /// format of its release at any time, since another may have had a later description.
+    pub fn format(&self) -> u32 {
+        self.active_format.max(FIRST_ROLLING_FORMAT)
+    }
+
+    /// The format with which every member must stamp its folder. It is ahead of [`Cluster::format`] while an upgrade is being finalized.
+    pub fn stamp(&self) -> u32 {
+        self.required_format.max(FIRST_ROLLING_FORMAT)
+    }
+
     /// Whether an operator has asked that the nodes of this member's zone do not lead.
     pub fn is_in_drained_zone(&self, node: NodeId) -> bool {
         self.drained_zones.iter().any(|zone| self.member(node).is_some_and(|member| member.zone == *zone))

@@ -9,6 +9,8 @@ pub const CLIENT_PROTOCOL: Versions = Versions { oldest: 2, newest: 2 };
 pub const NODE_PROTOCOL: Versions = Versions { oldest: 9, newest: 9 };
 /// Of everything in a data folder.
 pub const DISK_FORMAT: Versions = Versions { oldest: 5, newest: 8 };
+/// The first format from which a cluster is upgraded node by node. A folder of an earlier one gets this stamp when it is opened.
+pub const FIRST_ROLLING_FORMAT: u32 = 8;
 
 /// A range of versions, with both of its ends.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

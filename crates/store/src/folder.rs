@@ -10,7 +10,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use prost::Message;
-use runnel_proto::versions::{DISK_FORMAT, Misfit, Versions};
+use runnel_proto::versions::{DISK_FORMAT, FIRST_ROLLING_FORMAT, Misfit, Versions};
 use runnel_proto::wire::Cluster;
 
 use crate::disk::{Directory, free_bytes, private_file, sync_directory};
@@ -22,9 +22,6 @@ use crate::place::{BUCKET_MARKS, FIRST_PLACE, Places, save_bucket_marks};
 use crate::rescue::Rescue;
 use crate::reserve::{RESERVE_FILE, Reserve};
 use crate::store::{Opened, Store};
-
-/// The format that this release writes. A folder of an earlier one is stamped with it when it is opened.
-const FORMAT: u32 = DISK_FORMAT.newest;
 
 pub(crate) const LOCK: &str = "lock";
 pub(crate) const IDENTITY: &str = "identity";
@@ -97,8 +94,12 @@ impl Identity {
     }
 
     pub(crate) fn from_file(bytes: &[u8]) -> Result<Identity, Error> {
+        Identity::from_file_up_to(bytes, DISK_FORMAT.newest)
+    }
+
+    fn from_file_up_to(bytes: &[u8], newest: u32) -> Result<Identity, Error> {
         let (found, message) = Identity::unseal(bytes)?;
-        match DISK_FORMAT.agree(Versions::only(found)) {
+        match (Versions { newest, ..DISK_FORMAT }).agree(Versions::only(found)) {
             Err(Misfit::TooNew) => Err(Error::NewerFormat(found)),
             Err(Misfit::TooOld) => Err(Error::OlderFormat(found)),
             Ok(_) => Identity::decode(message).map_err(|_| Error::Unreadable("the identity file".into())),
@@ -111,12 +112,18 @@ impl Identity {
 pub struct Folder {
     path: PathBuf,
     reserve: Arc<Reserve>,
+    newest_format: u32,
     _lock: fs::File,
 }
 
 impl Folder {
     /// Takes a folder, and creates it if need be.
     pub fn lock(path: impl AsRef<Path>) -> Result<Folder, Error> {
+        Folder::lock_up_to(path, DISK_FORMAT.newest)
+    }
+
+    /// Like [`Folder::lock`], for a release that reads formats up to `newest_format`.
+    pub fn lock_up_to(path: impl AsRef<Path>, newest_format: u32) -> Result<Folder, Error> {
         let path = std::path::absolute(path)?;
         if !path.try_exists()? {
             create_private_directory(&path)?;
@@ -125,7 +132,7 @@ impl Folder {
             sync_ancestors(&path)?;
         }
         refuse_foreign(&path)?;
-        refuse_other_format(&path)?;
+        refuse_other_format(&path, newest_format)?;
         for name in [IDENTITY, NEW_IDENTITY, SET_ASIDE] {
             if_present(close_to_others(&path.join(name)))?;
         }
@@ -146,7 +153,7 @@ impl Folder {
         // The process id only serves an error message, so a disk without room for it must not stop the start.
         let _ = lock.set_len(0).and_then(|()| writeln!(lock, "{}", std::process::id()));
 
-        let folder = Folder { path, reserve, _lock: lock };
+        let folder = Folder { path, reserve, newest_format, _lock: lock };
         if folder.path.join(SET_ASIDE).join(MOVING).try_exists()? {
             folder.set_aside()?;
         }
@@ -166,7 +173,7 @@ impl Folder {
     fn read_identity(&self) -> Result<Option<Identity>, Error> {
         let bytes = if_present(fs::read(self.path.join(IDENTITY)));
         let bytes = bytes.map_err(|error| Error::reading("the identity file", error))?;
-        bytes.map(|bytes| Identity::from_file(&bytes)).transpose()
+        bytes.map(|bytes| Identity::from_file_up_to(&bytes, self.newest_format)).transpose()
     }
 
     fn holds_files(&self, name: &str) -> io::Result<bool> {
@@ -255,9 +262,12 @@ impl Folder {
     }
 
     /// Replaces the identity, atomically and durably. A blank folder needs one before it is opened.
+    /// This stamps the folder with the format that the identity's descriptions require, and never lowers its stamp.
     pub fn save_identity(&self, identity: &Identity) -> Result<(), Error> {
+        let required = identity.cluster.iter().chain(&identity.latest).map(Cluster::stamp);
+        let format = required.chain(self.stamp()?).fold(FIRST_ROLLING_FORMAT, u32::max);
         let mut file = private_file().create(true).truncate(true).open(self.path.join(NEW_IDENTITY))?;
-        file.write_all(&identity.to_file(FORMAT))?;
+        file.write_all(&identity.to_file(format))?;
         file.sync_all()?;
         fs::rename(self.path.join(NEW_IDENTITY), self.path.join(IDENTITY))?;
         Ok(sync_directory(&self.path)?)
@@ -283,9 +293,15 @@ impl Folder {
         }
     }
 
-    /// Whether an earlier release wrote the identity, and so can still open the folder. Opening it or saving an identity ends that.
+    /// Whether the folder is of a release that can't run beside this one, and can still open it. Opening it or saving an identity ends that.
     pub fn has_earlier_format(&self) -> Result<bool, Error> {
-        Ok(fs::read(self.path.join(IDENTITY))?.get(4..8) != Some(&FORMAT.to_le_bytes()))
+        Ok(self.stamp()? < Some(FIRST_ROLLING_FORMAT))
+    }
+
+    /// The format that a release must read in order to open the folder. Nothing if it has no intact identity.
+    pub fn stamp(&self) -> Result<Option<u32>, Error> {
+        let bytes = if_present(fs::read(self.path.join(IDENTITY)))?;
+        Ok(bytes.and_then(|bytes| Some(Identity::unseal(&bytes).ok()?.0)))
     }
 
     fn secret(&self) -> Result<Secret, Error> {
@@ -518,10 +534,10 @@ fn refuse_foreign(path: &Path) -> Result<(), Error> {
 }
 
 /// Nothing may be touched in a folder of another format, not even its lock or an unfinished move.
-fn refuse_other_format(path: &Path) -> Result<(), Error> {
+fn refuse_other_format(path: &Path, newest: u32) -> Result<(), Error> {
     let bytes = fs::read(path.join(IDENTITY)).map_err(|error| Error::reading("the identity file", error));
     // A file that is missing counts as damage too.
-    match bytes.and_then(|bytes| Identity::from_file(&bytes)) {
+    match bytes.and_then(|bytes| Identity::from_file_up_to(&bytes, newest)) {
         Ok(_) | Err(Error::Damaged(_)) => Ok(()),
         Err(error) => Err(error),
     }
@@ -547,7 +563,7 @@ mod tests {
         #[test]
         fn an_identity_round_trips_and_no_flip_or_cut_passes(disk: u64, address: String, at: prop::sample::Index) {
             let identity = Identity { disk, address, cluster: Some(Cluster { id: 7, ..Cluster::default() }), ..Identity::default() };
-            let mut bytes = identity.to_file(FORMAT);
+            let mut bytes = identity.to_file(DISK_FORMAT.newest);
             prop_assert_eq!(Identity::from_file(&bytes).unwrap(), identity);
 
             let bit = at.index(bytes.len() * 8);
@@ -566,9 +582,26 @@ mod tests {
         let folder = Folder::lock(directory.path()).unwrap();
         assert_eq!(fs::read(&file).unwrap(), identity.to_file(DISK_FORMAT.oldest));
         folder.open(Options::default()).unwrap();
-        assert_eq!(fs::read(&file).unwrap(), identity.to_file(DISK_FORMAT.newest));
+        assert_eq!(fs::read(&file).unwrap(), identity.to_file(FIRST_ROLLING_FORMAT));
         folder.save_identity(&identity).unwrap();
-        assert_eq!(fs::read(&file).unwrap(), identity.to_file(DISK_FORMAT.newest));
+        assert_eq!(fs::read(&file).unwrap(), identity.to_file(FIRST_ROLLING_FORMAT));
+    }
+
+    #[test]
+    fn a_later_release_stamps_a_folder_only_when_its_cluster_requires_that() {
+        let (directory, later) = (tempfile::tempdir().unwrap(), DISK_FORMAT.newest + 1);
+        let save = |required_format| {
+            let folder = Folder::lock_up_to(directory.path(), later).unwrap();
+            let latest = Some(Cluster { required_format, ..Cluster::default() });
+            folder.save_identity(&Identity { latest, ..Identity::default() }).unwrap();
+            folder.open(Options::default()).unwrap();
+        };
+        save(DISK_FORMAT.newest);
+        Folder::lock(directory.path()).unwrap();
+        for required_format in [later, DISK_FORMAT.newest] {
+            save(required_format);
+            assert!(matches!(Folder::lock(directory.path()), Err(Error::NewerFormat(it)) if it == later));
+        }
     }
 
     #[test]

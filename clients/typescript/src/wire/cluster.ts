@@ -31,6 +31,8 @@ export interface Cluster {
   removals: Removal[];
   topicIndex: TopicIndex | undefined;
   hasEarlierTopics: boolean;
+  activeFormat: number;
+  requiredFormat: number;
 }
 
 export interface Removal {
@@ -140,6 +142,7 @@ export interface Admin {
     | { $case: "autoSplit"; value: boolean }
     | { $case: "bucket"; value: string }
     | { $case: "coldAfter"; value: bigint }
+    | { $case: "finalize"; value: number }
     | undefined;
 }
 
@@ -353,6 +356,8 @@ function createBaseCluster(): Cluster {
     removals: [],
     topicIndex: undefined,
     hasEarlierTopics: false,
+    activeFormat: 0,
+    requiredFormat: 0,
   };
 }
 
@@ -490,6 +495,12 @@ export const Cluster: MessageFns<Cluster> = {
     }
     if (message.hasEarlierTopics !== false) {
       writer.uint32(400).bool(message.hasEarlierTopics);
+    }
+    if (message.activeFormat !== 0) {
+      writer.uint32(408).uint32(message.activeFormat);
+    }
+    if (message.requiredFormat !== 0) {
+      writer.uint32(416).uint32(message.requiredFormat);
     }
     return writer;
   },
@@ -753,6 +764,22 @@ export const Cluster: MessageFns<Cluster> = {
             }
 
             message.hasEarlierTopics = reader.bool();
+            continue;
+          }
+          case 51: {
+            if (tag !== 408) {
+              break;
+            }
+
+            message.activeFormat = reader.uint32();
+            continue;
+          }
+          case 52: {
+            if (tag !== 416) {
+              break;
+            }
+
+            message.requiredFormat = reader.uint32();
             continue;
           }
         }
@@ -2072,6 +2099,9 @@ export const Admin: MessageFns<Admin> = {
         }
         writer.uint32(568).uint64(message.kind.value);
         break;
+      case "finalize":
+        writer.uint32(408).uint32(message.kind.value);
+        break;
     }
     return writer;
   },
@@ -2215,6 +2245,14 @@ export const Admin: MessageFns<Admin> = {
             }
 
             message.kind = { $case: "coldAfter", value: reader.uint64() as bigint };
+            continue;
+          }
+          case 51: {
+            if (tag !== 408) {
+              break;
+            }
+
+            message.kind = { $case: "finalize", value: reader.uint32() };
             continue;
           }
         }

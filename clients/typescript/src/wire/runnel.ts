@@ -988,6 +988,7 @@ export interface NodeStatus {
   topics: TopicCensus[];
   timings: Timings | undefined;
   hasNothingPlanned: boolean;
+  newestFormat: number;
   peers: PeerStatus[];
   joiners: Joiner[];
   isReady: boolean;
@@ -7134,6 +7135,7 @@ function createBaseNodeStatus(): NodeStatus {
     topics: [],
     timings: undefined,
     hasNothingPlanned: false,
+    newestFormat: 0,
     peers: [],
     joiners: [],
     isReady: false,
@@ -7183,6 +7185,9 @@ export const NodeStatus: MessageFns<NodeStatus> = {
     }
     if (message.hasNothingPlanned !== false) {
       writer.uint32(120).bool(message.hasNothingPlanned);
+    }
+    if (message.newestFormat !== 0) {
+      writer.uint32(128).uint32(message.newestFormat);
     }
     for (const v of message.peers) {
       PeerStatus.encode(v!, writer.uint32(1042).fork()).join();
@@ -7317,6 +7322,14 @@ export const NodeStatus: MessageFns<NodeStatus> = {
             }
 
             message.hasNothingPlanned = reader.bool();
+            continue;
+          }
+          case 16: {
+            if (tag !== 128) {
+              break;
+            }
+
+            message.newestFormat = reader.uint32();
             continue;
           }
           case 130: {

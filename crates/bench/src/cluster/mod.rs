@@ -355,6 +355,11 @@ impl LocalCluster {
         command
     }
 
+    /// Changes the further environment variables of the nodes that are started from now on.
+    pub fn set_environment(&mut self, environment: Vec<(OsString, OsString)>) {
+        self.options.environment = environment;
+    }
+
     /// Starts a node that is down, on whatever its folder holds.
     pub fn start_node(&mut self, node: NodeId) -> Result<()> {
         ensure!(self.pid(node).is_none(), "node {node} is up already");

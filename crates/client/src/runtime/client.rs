@@ -456,6 +456,12 @@ impl Client {
         self.call(Operation::SplitShard(shard), DONE)
     }
 
+    /// Ends an upgrade, after which no release that does not read `format` can run in the cluster. It is refused with `UNSAFE`
+    /// while a member is absent or runs such a release. The description shows when the format has become active.
+    pub fn finalize(&self, format: u32) -> Pending<()> {
+        self.call(Operation::Finalize(format), DONE)
+    }
+
     /// Sets whether shards split by themselves, which they do in a new cluster.
     pub fn set_auto_split(&self, is_on: bool) -> Pending<()> {
         self.call(Operation::SetAutoSplit(is_on), DONE)

@@ -7,6 +7,7 @@
 #[cfg(test)]
 mod diff_tests;
 mod disks;
+mod formats;
 mod members;
 mod review;
 pub mod salvage;
@@ -19,10 +20,12 @@ mod witnesses;
 use prost::Message;
 use runnel_proto::cold::{MIN_COLD_AFTER, check_bucket};
 use runnel_proto::erasure::MIN_ERASE_WITHIN;
+use runnel_proto::versions::DISK_FORMAT;
 use runnel_proto::wire::{Admin, Cluster, Member, Shard, admin};
 use runnel_proto::{Code, Error, NodeId, ShardId};
 
 pub use disks::Disks;
+pub use formats::check_finalize;
 pub use members::{MAX_MEMBERS, check_applicant};
 pub use review::{News, Sighting, review};
 pub use splits::Growth;
@@ -51,6 +54,8 @@ pub fn found(id: u64, founders: Vec<Member>, shards: u32) -> Cluster {
         last_node: founders.len() as u32,
         founders: founders.len() as u32,
         heal_after: HEAL_AFTER,
+        active_format: DISK_FORMAT.newest,
+        required_format: DISK_FORMAT.newest,
         members: (1..).zip(founders).map(|(id, founder)| Member { id, ..founder }).collect(),
         ..Cluster::default()
     };
@@ -176,6 +181,7 @@ pub fn change(before: &Cluster, admin: &Admin) -> Result<Cluster, Error> {
                 format!("cold_after must be {MIN_COLD_AFTER} ms or more"),
             ));
         }
+        admin::Kind::Finalize(format) => cluster.required_format = before.stamp().max(*format),
         admin::Kind::BackedUpAt(time) => cluster.backed_up_at = *time,
         // `erase_before` is set where the entry's time is known.
         admin::Kind::Erase(true) => {}

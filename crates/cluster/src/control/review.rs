@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use runnel_proto::NodeId;
 use runnel_proto::wire::{Cluster, Member, Shard};
 
-use super::{Disks, Growth, members, splits, witnesses};
+use super::{Disks, Growth, formats, members, splits, witnesses};
 use crate::placement::{self, Limits, Move, Placed, REPLICAS, Role};
 
 const LIMITS: Limits = Limits { per_node: 2, cluster: 32 };
@@ -39,6 +39,8 @@ pub struct Sighting {
     pub is_overdue: bool,
     /// Its witnesses and its next ones have recorded that it knows of this `witnesses_version`.
     pub witnessed_version: u64,
+    /// The format with which its folder is stamped, or 0.
+    pub stamp: u32,
 }
 
 impl News {
@@ -71,9 +73,11 @@ pub fn review(before: &Cluster, news: &News) -> Option<Cluster> {
         start_moves(&mut cluster, news);
     }
     change_witnesses(&mut cluster, before.last_node, news);
+    formats::follow_stamps(&mut cluster, news);
     cluster.stamp_placement(before);
-    ((&cluster.members, &cluster.shards, cluster.founders)
-        != (&before.members, &before.shards, before.founders))
+    let numbers = |it: &Cluster| (it.founders, it.required_format, it.active_format);
+    ((&cluster.members, &cluster.shards, numbers(&cluster))
+        != (&before.members, &before.shards, numbers(before)))
         .then_some(cluster)
 }
 

@@ -22,7 +22,7 @@ pub(super) fn news(cluster: &Cluster, dead: &[u32]) -> News {
         let (is_overdue, witnessed_version) = (dead.contains(&member.id), member.witnesses_version);
         (
             NodeId(member.id),
-            Sighting { is_serving: !is_overdue, has_room: true, is_overdue, witnessed_version },
+            Sighting { is_serving: !is_overdue, has_room: true, is_overdue, witnessed_version, stamp: 0 },
         )
     };
     let done = cluster.shards.iter().filter(|shard| !shard.nodes.iter().any(|node| dead.contains(node)));

@@ -18,7 +18,6 @@ use std::time::Duration;
 use runnel_model::ids::ConnectionId;
 use runnel_model::time::Instant;
 use runnel_proto::ShardId;
-use runnel_proto::versions::DISK_FORMAT;
 use runnel_proto::wire::backup_status::{Cut, Stage};
 use runnel_proto::wire::{BackupStatus, BackupStep, backup_step, event};
 
@@ -75,7 +74,7 @@ impl Node {
             None => (Stage::None, Vec::new()),
         };
         let cluster = (step.cluster_version < self.view.cluster.version).then(|| self.view.cluster.clone());
-        let (format, time) = (DISK_FORMAT.newest, self.view.clock.wall());
+        let (format, time) = (self.view.cluster.format(), self.view.clock.wall());
         let status = BackupStatus { stage: stage.into(), cuts, cluster, format, time };
         self.workers.local_mut().clients.send(connection, event::Kind::BackupStatus(status));
     }

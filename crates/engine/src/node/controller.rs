@@ -220,6 +220,7 @@ impl Node {
                 has_room: !health.nearly_full && !health.declines_leadership,
                 is_overdue: has_listened && silence >= Duration::from_millis(self.view.cluster.heal_after),
                 witnessed_version,
+                stamp: health.stamp,
             };
             (node, sighting)
         };

@@ -44,7 +44,11 @@ impl Node {
         if from.0 > cluster.last_node + MAX_MEMBERS as u32 && !matches!(item.kind, Some(Kind::Cluster(_))) {
             return;
         }
+        if let Some(Kind::Heartbeat(heartbeat)) = &item.kind {
+            self.highest_stamp_heard = self.highest_stamp_heard.max(heartbeat.health.stamp);
+        }
         match item.kind {
+            _ if self.unreadable_format().is_some() => {}
             Some(Kind::Mark(mark)) => self.witnessing.hear(from, mark),
             Some(Kind::Heartbeat(heartbeat)) => self.heartbeat_arrived(from, heartbeat),
             Some(Kind::Time(time)) => self.time_arrived(from, &time),
@@ -78,6 +82,7 @@ impl Node {
         node != self.view.node
             && self.view.cluster.member(node).is_some()
             && !self.awaits_epoch
+            && self.unreadable_format().is_none()
             && !self.has_admitted_nobody()
             && !self.witnessing.has_excused(node)
     }

@@ -14,6 +14,7 @@ mod disk;
 mod erasure;
 mod first_run;
 mod fitness;
+mod formats;
 mod guard;
 mod health;
 mod heartbeats;
@@ -115,6 +116,8 @@ pub struct Node {
     distrust: Option<String>,
     /// The index has given a record that passed its checksum and is of another release.
     has_unreadable_record: bool,
+    /// The highest format with which a peer has stamped its folder. That may be news which the description lacks.
+    highest_stamp_heard: u32,
     /// It has been told to stop.
     is_stopping: bool,
     /// A damaged replica on another node is waiting for this node's next checkpoint.

@@ -161,6 +161,7 @@ impl Node {
             turn_at: start.now,
             distrust: None,
             has_unreadable_record: false,
+            highest_stamp_heard: 0,
             is_stopping: false,
             is_checkpoint_wanted: false,
             view,

@@ -452,6 +452,7 @@ impl Node {
             detail,
             cluster_version: self.view.cluster.version,
             replicas: self.workers.shards().map(|replica| self.replica_status(replica, leaders)).collect(),
+            newest_format: self.view.config.newest_format,
             has_nothing_planned: self.has_nothing_planned(),
             peers: self.peer_statuses(),
             joiners: self.joiners.recent(self.now),

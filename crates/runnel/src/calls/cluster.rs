@@ -6,7 +6,7 @@ use anyhow::Result;
 use runnel_proto::ShardId;
 
 use super::connection::Connection;
-use super::{bucket, erase, init, json, salvage, split, status, wait, zone};
+use super::{bucket, erase, finalize, init, json, salvage, split, status, wait, zone};
 use crate::units;
 
 #[derive(Debug, clap::Subcommand)]
@@ -28,6 +28,11 @@ pub enum ClusterCommand {
     /// That is when every node serves, no shard is being moved, every replica has caught up, and every node
     /// leads its own shards again. A node that has been declared dead, and emptied, is not waited for.
     Wait(wait::Args),
+    /// End an upgrade, once every node runs the new release. This can't be undone
+    ///
+    /// Until then the cluster keeps the earlier release's format, and any node can be put back. It is refused while
+    /// a member is old or absent. Read docs/operate/upgrade.md first.
+    Finalize,
     /// Move the leaders out of a zone before work on it, and wait until it has none
     ///
     /// Its nodes keep their replicas and their votes, and lead only a shard that no other node can. That lasts through
@@ -87,6 +92,7 @@ pub async fn run(command: ClusterCommand, connection: &Connection) -> Result<()>
         ClusterCommand::Init => init::init(connection).await,
         ClusterCommand::Status { shards } => status::status(shards, connection).await,
         ClusterCommand::Wait(args) => wait::wait(args, connection).await,
+        ClusterCommand::Finalize => finalize::finalize(connection).await,
         ClusterCommand::Drain(args) => zone::drain(args, connection).await,
         ClusterCommand::Undrain(named) => zone::undrain(named, connection).await,
         ClusterCommand::Salvage(args) => salvage::salvage(args, connection).await,

@@ -112,6 +112,7 @@ pub fn node(address: &str, status: &NodeStatus) -> Value {
         "address": address,
         "state": status.state().as_str_name(),
         "detail": status.detail,
+        "newest_format": status.newest_format,
         "replicas": replicas.collect::<Value>(),
         "counters": status.counters,
     })

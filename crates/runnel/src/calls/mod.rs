@@ -5,6 +5,7 @@ mod channel;
 mod cluster;
 mod connection;
 mod erase;
+mod finalize;
 mod init;
 mod json;
 mod messages;

@@ -13,7 +13,7 @@ use runnel_client::{
 use serde_json::{Value, json};
 
 use super::connection::{Connection, is_denial};
-use super::{erase, json};
+use super::{erase, finalize, json};
 use crate::output::{self, printable, say};
 use crate::units;
 
@@ -66,6 +66,7 @@ pub async fn status(every_shard: bool, connection: &Connection) -> Result<()> {
         let report = json!({
             "cluster": cluster.as_ref().map(|cluster| format!("{:016x}", cluster.id)),
             "version": cluster.as_ref().map(|cluster| cluster.version),
+            "format": cluster.as_ref().map(|cluster| cluster.format()),
             "heal_after": cluster.as_ref().map(|cluster| json::millis(cluster.heal_after)),
             "bucket": cluster.as_ref().and_then(|cluster| cluster.cold_folder()),
             "cold_after": cluster.as_ref().map(|cluster| json::millis(cluster.cold_delay())),
@@ -84,8 +85,8 @@ pub async fn status(every_shard: bool, connection: &Connection) -> Result<()> {
         Some(survey) => say!("{}\n", summary(&survey.cluster, &survey.diagnosis))?,
         None => say!("None of these nodes serves a cluster yet.\n")?,
     }
-    if let Some(laggards) = survey.as_ref().and_then(erase::laggards) {
-        say!("{laggards}\n")?;
+    for note in survey.iter().flat_map(|it| [erase::laggards(it), finalize::progress(it)]).flatten() {
+        say!("{note}\n")?;
     }
     let heads = ["NODE", "ADDRESS", "ZONE", "STATE", "REPLICAS", "LEADS", "DETAIL"];
     output::table(heads, nodes.iter().map(Node::row))?;

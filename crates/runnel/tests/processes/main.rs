@@ -93,5 +93,6 @@ mod streams;
 mod tls;
 mod tokens;
 mod topics;
+mod upgrades;
 mod versions;
 mod workers;

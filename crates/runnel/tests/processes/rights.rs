@@ -93,7 +93,7 @@ fn rule_of_call(kind: &mut call::Kind, is_holders: bool) -> Rule {
                 *name = TOPIC.into();
                 (Action::Admin, Reach::Topic)
             }
-            BackedUpAt(_) | SplitShard(_) | AutoSplit(_) | Bucket(_) | ColdAfter(_) => {
+            BackedUpAt(_) | SplitShard(_) | AutoSplit(_) | Bucket(_) | ColdAfter(_) | Finalize(_) => {
                 (Action::Admin, Reach::Cluster)
             }
             DrainNode(_) | UndrainNode(_) | DrainZone(_) | UndrainZone(_) | RemoveNode(_) | HealAfter(_)

@@ -100,6 +100,7 @@ pub struct NodeView {
 
 impl NodeView {
     pub fn new(node: NodeId, config: Config, cluster: Cluster) -> NodeView {
+        let newest_format = config.newest_format;
         NodeView {
             node,
             config,
@@ -108,7 +109,7 @@ impl NodeView {
             lateness: Lateness::default(),
             timeout_floor: TimeoutFloor::default(),
             clock: Clock::default(),
-            health: Health { room_for_moves: u64::MAX, ..Health::default() },
+            health: Health { room_for_moves: u64::MAX, newest_format, ..Health::default() },
             load: Load::Normal,
             disk_load: Load::Normal,
             is_behind: false,

@@ -223,6 +223,11 @@ impl Leading<'_> {
                 }
                 check_room_for_eras(admin, &self.cx)?;
                 self.check_room_for_split(admin)?;
+                if let Some(runnel_proto::wire::admin::Kind::Finalize(format)) = admin.kind {
+                    let newest_of =
+                        |node| Some(self.recent_health(node).filter(|it| it.serving)?.newest_format);
+                    control::check_finalize(&self.cx.view.cluster, format, newest_of)?;
+                }
                 let for_topics = self.parts.topics.check_room_for_topics(admin, &mut self.cx)?;
                 let serving = |node| self.cx.view.peers.all.get(&node).filter(|peer| peer.health.serving);
                 let logged = control::encode(admin, |node| Some(serving(node)?.sent.process));
@@ -273,6 +278,17 @@ impl Leading<'_> {
             || pools.expects_holder(key, group, offered, holders, &self.cx)
     }
 
+    /// How a node is, if it is this one or has been heard lately.
+    fn recent_health(&self, node: runnel_proto::NodeId) -> Option<Health> {
+        let view = self.cx.view;
+        match view.peers.all.get(&node) {
+            _ if node == view.node => Some(view.health),
+            peer => peer
+                .filter(|it| it.heard_within(self.cx.now, 3 * runnel_model::config::SLOW_HEARTBEAT))
+                .map(|it| it.health),
+        }
+    }
+
     /// A log-only replica can confirm a split, but cannot stand in for the child, which would have no majority.
     fn check_room_for_split(&self, admin: &runnel_proto::wire::Admin) -> Result<(), Error> {
         let Some(runnel_proto::wire::admin::Kind::SplitShard(shard)) = admin.kind else { return Ok(()) };
@@ -280,13 +296,7 @@ impl Leading<'_> {
         let nodes = Vec::from_iter(
             view.cluster.shard(runnel_proto::ShardId(shard)).into_iter().flat_map(|it| it.node_ids()),
         );
-        let health = |node| match view.peers.all.get(node) {
-            _ if *node == view.node => Some(view.health),
-            peer => peer
-                .filter(|it| it.heard_within(self.cx.now, 3 * runnel_model::config::SLOW_HEARTBEAT))
-                .map(|it| it.health),
-        };
-        let healths = || nodes.iter().filter_map(health);
+        let healths = || nodes.iter().filter_map(|&node| self.recent_health(node));
         let is_full = |it: &Health| it.nearly_full || it.is_full_and_needed;
         let is_fit = |it: &Health| !is_full(it) && it.serving && !it.declines_leadership;
         if healths().any(|it| is_full(&it)) && 2 * healths().filter(is_fit).count() <= nodes.len() {

@@ -76,7 +76,7 @@ fn scope_of(change: Option<&admin::Kind>) -> Scope<'_> {
             DrainNode(_) | UndrainNode(_) | DrainZone(_) | UndrainZone(_) | RemoveNode(_) | HealAfter(_)
             | EraseWithin(_) | Erase(_),
         )
-        | Some(BackedUpAt(_) | SplitShard(_) | AutoSplit(_) | Bucket(_) | ColdAfter(_))
+        | Some(BackedUpAt(_) | SplitShard(_) | AutoSplit(_) | Bucket(_) | ColdAfter(_) | Finalize(_))
         | None => Scope::Cluster,
     }
 }

@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::BytesMut;
 use runnel_cluster::peer::Item;
 use runnel_engine::Start;
-use runnel_model::config::Boot;
+use runnel_model::config::{Boot, Config};
 use runnel_model::ids::ConnectionId;
 use runnel_model::storage::{Done, Mark};
 use runnel_model::time::Instant;
@@ -282,8 +282,12 @@ impl World {
         let mut storage = Storage::new(store, buffer, writer);
         self.audit.recovered(id, &mut storage.spaces, &recovered.log, self.now);
         self.node(id).past.mark = recovered.mark;
-        let (config, cluster, disk) =
-            (self.setup.config.clone(), self.node(id).given.clone(), self.node(id).disk);
+        let newest_format = self.draw_release(id);
+        let (config, cluster, disk) = (
+            Config { newest_format, ..self.setup.config.clone() },
+            self.node(id).given.clone(),
+            self.node(id).disk,
+        );
         let now = self.now;
         let started = self.node(id).uptime(now);
         let boot = Some(Boot { id: u64::from(id.0) << 32 | self.node(id).reboots, uptime_at_zero: started });
@@ -482,6 +486,9 @@ impl World {
         self.review_disk(id);
         if self.process(id).expect("it is running").broker.is_removed() {
             return self.retire(id);
+        }
+        if !self.review_release(id) {
+            return;
         }
 
         let due = self.process(id).expect("it is running").broker.next_turn_at();

@@ -5,8 +5,8 @@ use std::time::Duration;
 use runnel_sim::{
     AIMED_DAMAGE, Allowance, CHANGING, COLD, CROWDED, CROWDED_STORMS, DAMAGED_AGAIN, DAMAGING, EFFECTS,
     ERASING, LASTING, LEAPS_AND_RESTARTS, LOW_LIMITS, MANY_BAD_DISKS, MORE_LASTING, ONE_WORKER, OVERLAPPING,
-    POOLED, RESTORING, SECOND_FAULTS, SLOW_LINKS, SPLITTING, STREAMING, UNREACHABLE, simulate, simulate_all,
-    simulate_lasting,
+    POOLED, RESTORING, SECOND_FAULTS, SLOW_LINKS, SPLITTING, STREAMING, UNREACHABLE, UPGRADING, simulate,
+    simulate_all, simulate_lasting,
 };
 
 /// Each of these once failed, but takes another course now and no longer meets its bug. Journal entry 188 names the
@@ -121,6 +121,16 @@ fn small_disks_lasting_faults_and_leaps_go_with_splits_and_a_bucket() {
         assert!(campaign.failures.is_empty(), "{:#?}", campaign.failures);
         assert!(campaign.coverage.count("broker: splits") > 0, "{family}");
         assert!(campaign.coverage.count("broker: cold_messages") > 0, "{family}");
+    }
+}
+
+#[test]
+fn seeds_with_two_releases_keep_every_promise_and_end_their_upgrade() {
+    let families = [(0, 80), (CHANGING, 32), (STREAMING, 16), (DAMAGING, 16), (COLD + SPLITTING, 16)];
+    let campaign = simulate_all(&families.map(|(first, count)| UPGRADING + first..UPGRADING + first + count));
+    assert!(campaign.failures.is_empty(), "{:#?}", campaign.failures);
+    for branch in ["upgrade: finalized in a storm", "upgrade: an old node stops"] {
+        assert!(campaign.coverage.count(branch) > 0, "{branch}");
     }
 }
 

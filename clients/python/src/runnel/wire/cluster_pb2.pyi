@@ -7,7 +7,7 @@ from typing import ClassVar as _ClassVar, Iterable as _Iterable, Mapping as _Map
 DESCRIPTOR: _descriptor.FileDescriptor
 
 class Cluster(_message.Message):
-    __slots__ = ("id", "version", "members", "shards", "topics", "last_id", "last_node", "heal_after", "topics_version", "epoch", "replaced_ids", "replaced_epochs", "surviving_disks", "erase_within", "erase_before", "backed_up_at", "drained_zones", "shard_places", "splits_by_order_only", "founders", "bucket", "cold_after", "diffs_from", "removals", "topic_index", "has_earlier_topics")
+    __slots__ = ("id", "version", "members", "shards", "topics", "last_id", "last_node", "heal_after", "topics_version", "epoch", "replaced_ids", "replaced_epochs", "surviving_disks", "erase_within", "erase_before", "backed_up_at", "drained_zones", "shard_places", "splits_by_order_only", "founders", "bucket", "cold_after", "diffs_from", "removals", "topic_index", "has_earlier_topics", "active_format", "required_format")
     ID_FIELD_NUMBER: _ClassVar[int]
     VERSION_FIELD_NUMBER: _ClassVar[int]
     MEMBERS_FIELD_NUMBER: _ClassVar[int]
@@ -34,6 +34,8 @@ class Cluster(_message.Message):
     REMOVALS_FIELD_NUMBER: _ClassVar[int]
     TOPIC_INDEX_FIELD_NUMBER: _ClassVar[int]
     HAS_EARLIER_TOPICS_FIELD_NUMBER: _ClassVar[int]
+    ACTIVE_FORMAT_FIELD_NUMBER: _ClassVar[int]
+    REQUIRED_FORMAT_FIELD_NUMBER: _ClassVar[int]
     id: int
     version: int
     members: _containers.RepeatedCompositeFieldContainer[Member]
@@ -60,7 +62,9 @@ class Cluster(_message.Message):
     removals: _containers.RepeatedCompositeFieldContainer[Removal]
     topic_index: TopicIndex
     has_earlier_topics: bool
-    def __init__(self, id: _Optional[int] = ..., version: _Optional[int] = ..., members: _Optional[_Iterable[_Union[Member, _Mapping]]] = ..., shards: _Optional[_Iterable[_Union[Shard, _Mapping]]] = ..., topics: _Optional[_Iterable[_Union[Topic, _Mapping]]] = ..., last_id: _Optional[int] = ..., last_node: _Optional[int] = ..., heal_after: _Optional[int] = ..., topics_version: _Optional[int] = ..., epoch: _Optional[int] = ..., replaced_ids: _Optional[_Iterable[int]] = ..., replaced_epochs: _Optional[_Iterable[int]] = ..., surviving_disks: _Optional[_Iterable[int]] = ..., erase_within: _Optional[int] = ..., erase_before: _Optional[int] = ..., backed_up_at: _Optional[int] = ..., drained_zones: _Optional[_Iterable[str]] = ..., shard_places: _Optional[_Iterable[int]] = ..., splits_by_order_only: bool = ..., founders: _Optional[int] = ..., bucket: _Optional[str] = ..., cold_after: _Optional[int] = ..., diffs_from: _Optional[int] = ..., removals: _Optional[_Iterable[_Union[Removal, _Mapping]]] = ..., topic_index: _Optional[_Union[TopicIndex, _Mapping]] = ..., has_earlier_topics: bool = ...) -> None: ...
+    active_format: int
+    required_format: int
+    def __init__(self, id: _Optional[int] = ..., version: _Optional[int] = ..., members: _Optional[_Iterable[_Union[Member, _Mapping]]] = ..., shards: _Optional[_Iterable[_Union[Shard, _Mapping]]] = ..., topics: _Optional[_Iterable[_Union[Topic, _Mapping]]] = ..., last_id: _Optional[int] = ..., last_node: _Optional[int] = ..., heal_after: _Optional[int] = ..., topics_version: _Optional[int] = ..., epoch: _Optional[int] = ..., replaced_ids: _Optional[_Iterable[int]] = ..., replaced_epochs: _Optional[_Iterable[int]] = ..., surviving_disks: _Optional[_Iterable[int]] = ..., erase_within: _Optional[int] = ..., erase_before: _Optional[int] = ..., backed_up_at: _Optional[int] = ..., drained_zones: _Optional[_Iterable[str]] = ..., shard_places: _Optional[_Iterable[int]] = ..., splits_by_order_only: bool = ..., founders: _Optional[int] = ..., bucket: _Optional[str] = ..., cold_after: _Optional[int] = ..., diffs_from: _Optional[int] = ..., removals: _Optional[_Iterable[_Union[Removal, _Mapping]]] = ..., topic_index: _Optional[_Union[TopicIndex, _Mapping]] = ..., has_earlier_topics: bool = ..., active_format: _Optional[int] = ..., required_format: _Optional[int] = ...) -> None: ...
 
 class Removal(_message.Message):
     __slots__ = ("version", "member", "topic", "process", "time")
@@ -223,7 +227,7 @@ class Group(_message.Message):
     def __init__(self, id: _Optional[int] = ..., name: _Optional[str] = ...) -> None: ...
 
 class Admin(_message.Message):
-    __slots__ = ("create_topic", "set_topic", "delete_topic", "drain_node", "undrain_node", "remove_node", "heal_after", "erase_within", "erase", "backed_up_at", "drain_zone", "undrain_zone", "split_shard", "auto_split", "bucket", "cold_after")
+    __slots__ = ("create_topic", "set_topic", "delete_topic", "drain_node", "undrain_node", "remove_node", "heal_after", "erase_within", "erase", "backed_up_at", "drain_zone", "undrain_zone", "split_shard", "auto_split", "bucket", "cold_after", "finalize")
     CREATE_TOPIC_FIELD_NUMBER: _ClassVar[int]
     SET_TOPIC_FIELD_NUMBER: _ClassVar[int]
     DELETE_TOPIC_FIELD_NUMBER: _ClassVar[int]
@@ -240,6 +244,7 @@ class Admin(_message.Message):
     AUTO_SPLIT_FIELD_NUMBER: _ClassVar[int]
     BUCKET_FIELD_NUMBER: _ClassVar[int]
     COLD_AFTER_FIELD_NUMBER: _ClassVar[int]
+    FINALIZE_FIELD_NUMBER: _ClassVar[int]
     create_topic: TopicChange
     set_topic: TopicChange
     delete_topic: str
@@ -256,7 +261,8 @@ class Admin(_message.Message):
     auto_split: bool
     bucket: str
     cold_after: int
-    def __init__(self, create_topic: _Optional[_Union[TopicChange, _Mapping]] = ..., set_topic: _Optional[_Union[TopicChange, _Mapping]] = ..., delete_topic: _Optional[str] = ..., drain_node: _Optional[int] = ..., undrain_node: _Optional[int] = ..., remove_node: _Optional[int] = ..., heal_after: _Optional[int] = ..., erase_within: _Optional[int] = ..., erase: bool = ..., backed_up_at: _Optional[int] = ..., drain_zone: _Optional[str] = ..., undrain_zone: _Optional[str] = ..., split_shard: _Optional[int] = ..., auto_split: bool = ..., bucket: _Optional[str] = ..., cold_after: _Optional[int] = ...) -> None: ...
+    finalize: int
+    def __init__(self, create_topic: _Optional[_Union[TopicChange, _Mapping]] = ..., set_topic: _Optional[_Union[TopicChange, _Mapping]] = ..., delete_topic: _Optional[str] = ..., drain_node: _Optional[int] = ..., undrain_node: _Optional[int] = ..., remove_node: _Optional[int] = ..., heal_after: _Optional[int] = ..., erase_within: _Optional[int] = ..., erase: bool = ..., backed_up_at: _Optional[int] = ..., drain_zone: _Optional[str] = ..., undrain_zone: _Optional[str] = ..., split_shard: _Optional[int] = ..., auto_split: bool = ..., bucket: _Optional[str] = ..., cold_after: _Optional[int] = ..., finalize: _Optional[int] = ...) -> None: ...
 
 class TopicChange(_message.Message):
     __slots__ = ("name", "idle", "history", "add_groups", "remove_groups", "max_attempts", "backoff", "max_backoff", "max_message_bytes", "max_unread_messages", "max_unread_bytes", "max_channels", "max_topic_unread_bytes", "holds_turns", "quota_messages_per_second", "quota_bytes_per_second", "quota_connections", "quota_stored_bytes")

@@ -966,7 +966,7 @@ class StatusRequest(_message.Message):
     def __init__(self, probe: bool = ...) -> None: ...
 
 class NodeStatus(_message.Message):
-    __slots__ = ("node", "state", "detail", "cluster_version", "replicas", "counters", "disk", "topics", "timings", "has_nothing_planned", "peers", "joiners", "is_ready", "http_address", "pools", "erasure", "place", "first_place", "powered_on_at")
+    __slots__ = ("node", "state", "detail", "cluster_version", "replicas", "counters", "disk", "topics", "timings", "has_nothing_planned", "newest_format", "peers", "joiners", "is_ready", "http_address", "pools", "erasure", "place", "first_place", "powered_on_at")
     class State(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
         __slots__ = ()
         SERVING: _ClassVar[NodeStatus.State]
@@ -992,6 +992,7 @@ class NodeStatus(_message.Message):
     TOPICS_FIELD_NUMBER: _ClassVar[int]
     TIMINGS_FIELD_NUMBER: _ClassVar[int]
     HAS_NOTHING_PLANNED_FIELD_NUMBER: _ClassVar[int]
+    NEWEST_FORMAT_FIELD_NUMBER: _ClassVar[int]
     PEERS_FIELD_NUMBER: _ClassVar[int]
     JOINERS_FIELD_NUMBER: _ClassVar[int]
     IS_READY_FIELD_NUMBER: _ClassVar[int]
@@ -1011,6 +1012,7 @@ class NodeStatus(_message.Message):
     topics: _containers.RepeatedCompositeFieldContainer[TopicCensus]
     timings: Timings
     has_nothing_planned: bool
+    newest_format: int
     peers: _containers.RepeatedCompositeFieldContainer[PeerStatus]
     joiners: _containers.RepeatedCompositeFieldContainer[Joiner]
     is_ready: bool
@@ -1020,7 +1022,7 @@ class NodeStatus(_message.Message):
     place: int
     first_place: int
     powered_on_at: int
-    def __init__(self, node: _Optional[int] = ..., state: _Optional[_Union[NodeStatus.State, str]] = ..., detail: _Optional[str] = ..., cluster_version: _Optional[int] = ..., replicas: _Optional[_Iterable[_Union[ReplicaStatus, _Mapping]]] = ..., counters: _Optional[_Mapping[str, int]] = ..., disk: _Optional[int] = ..., topics: _Optional[_Iterable[_Union[TopicCensus, _Mapping]]] = ..., timings: _Optional[_Union[Timings, _Mapping]] = ..., has_nothing_planned: bool = ..., peers: _Optional[_Iterable[_Union[PeerStatus, _Mapping]]] = ..., joiners: _Optional[_Iterable[_Union[Joiner, _Mapping]]] = ..., is_ready: bool = ..., http_address: _Optional[str] = ..., pools: _Optional[_Iterable[_Union[PoolCensus, _Mapping]]] = ..., erasure: _Optional[_Union[ErasureStatus, _Mapping]] = ..., place: _Optional[int] = ..., first_place: _Optional[int] = ..., powered_on_at: _Optional[int] = ...) -> None: ...
+    def __init__(self, node: _Optional[int] = ..., state: _Optional[_Union[NodeStatus.State, str]] = ..., detail: _Optional[str] = ..., cluster_version: _Optional[int] = ..., replicas: _Optional[_Iterable[_Union[ReplicaStatus, _Mapping]]] = ..., counters: _Optional[_Mapping[str, int]] = ..., disk: _Optional[int] = ..., topics: _Optional[_Iterable[_Union[TopicCensus, _Mapping]]] = ..., timings: _Optional[_Union[Timings, _Mapping]] = ..., has_nothing_planned: bool = ..., newest_format: _Optional[int] = ..., peers: _Optional[_Iterable[_Union[PeerStatus, _Mapping]]] = ..., joiners: _Optional[_Iterable[_Union[Joiner, _Mapping]]] = ..., is_ready: bool = ..., http_address: _Optional[str] = ..., pools: _Optional[_Iterable[_Union[PoolCensus, _Mapping]]] = ..., erasure: _Optional[_Union[ErasureStatus, _Mapping]] = ..., place: _Optional[int] = ..., first_place: _Optional[int] = ..., powered_on_at: _Optional[int] = ...) -> None: ...
 
 class ErasureStatus(_message.Message):
     __slots__ = ("erased_before", "is_overdue", "has_set_aside", "stage", "done", "total", "obstacle", "shard")

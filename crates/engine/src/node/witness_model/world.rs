@@ -302,8 +302,13 @@ impl World {
     /// The other nodes do at once whatever is asked of them, and so do the shards.
     fn review(&mut self, sighting: Sighting) {
         let cluster = self.cluster();
-        let well =
-            Sighting { is_serving: true, has_room: true, is_overdue: false, witnessed_version: u64::MAX };
+        let well = Sighting {
+            is_serving: true,
+            has_room: true,
+            is_overdue: false,
+            witnessed_version: u64::MAX,
+            stamp: 0,
+        };
         let nodes = (0..self.machines.len()).map(|at| (node_at(at), if at == 0 { sighting } else { well }));
         let moved = cluster.shards.iter().map(|shard| (shard.id, shard.moved_version)).collect();
         let news = News { nodes: nodes.collect(), moved, is_calm: true, ..News::default() };
