@@ -383,7 +383,8 @@ async def test_a_worker_that_finds_a_later_one_s_start_leaves_its_output_open(
 
     await turns.send("c", "?", id="a")
     await client.send(f"c/{epoch}", '{"text": "new"}', topic=outputs)
-    last = await client.send("c", json.dumps({"type": "start", "id": "a", "epoch": epoch}), topic=topic)
+    start, later_worker = {"type": "start", "id": "a", "epoch": epoch}, runnel.Producer("loan", 1 << 52, 0)
+    last = (await client.append("c", json.dumps(start), producer=later_worker, topic=topic)).end
     inspect = pb.Call(topic=topic.encode(), channel=b"c", inspect={})
     gate.before(re.escape(inspect.SerializeToString()), stop_after_this_loan)
     await asyncio.wait_for(gate.turns.serve(echo, deadline=PATIENCE, stop=stop, drain=PATIENCE), PATIENCE)

@@ -17,7 +17,7 @@ from turns_kit import Device, Gate, Spawn, echo, serving, statuses
 
 import runnel
 from runnel._connection import Connection
-from runnel.turns import NotWaiting, Turn, Turns, TurnState
+from runnel.turns import Busy, NotWaiting, Turn, Turns, TurnState
 from runnel.turns.fastapi import router
 
 
@@ -33,6 +33,12 @@ async def store_turns(client: runnel.Client, topic: str, ids: range, name: str =
         records.append({"type": "start", "id": id, "epoch": 0, "text": ""})
         records.append({"type": "end", "id": id, "status": "completed", "text": "x" * 500})
     await client.append(name, map(json.dumps, records), topic=topic)
+
+
+async def add_records(client: runnel.Client, topic: str, *records: dict[str, Any], name: str = "c") -> int:
+    """Stores records as a POST to a node does, and gives the conversation's life."""
+    bodies = [json.dumps(it, separators=(",", ":")) for it in records]
+    return (await client.append(name, bodies, topic=topic)).end.life
 
 
 async def settle(client: runnel.Client, topic: str, name: str = "c") -> None:
@@ -197,7 +203,8 @@ async def test_conversations_that_no_library_has_sent_to_are_listed(
         return await titles(turns) == [("ada/posted", "hello"), ("ada/old", "Question 0")]
 
     await store_turns(client, topic, range(2), "ada/old")
-    assert (await titles(turns), await turns.reindex()) == ([], 1)
+    assert (await titles(turns), await turns.reindex()) == ([("ada/old", "Question 0")], 1)
+    await until(lambda: is_marked_complete(client, topic))
     spawn(turns.serve(echo))
     await client.send("ada/posted", '{"type": "message", "id": "a", "content": "hello"}', topic=topic)
     await until(has_both)
@@ -237,7 +244,14 @@ async def test_a_server_trims_as_it_goes_and_spares_queued_turns(
         left = {turn["id"]: turn["status"] for turn in await turns.read("c")}
         return "a" not in left and left["c"] == "running"
 
-    for id, seconds in {"a": 0, "b": 0.6, "c": 3600, "d": 0, "e": 0}.items():
+    async def has_answered() -> bool:
+        return await statuses(turns) == ["completed"]
+
+    await turns.send("c", 0, id="a")
+    server = spawn(turns.serve(answer))
+    await until(has_answered)
+    server.cancel()
+    for id, seconds in {"b": 0.6, "c": 3600, "d": 0, "e": 0}.items():
         await turns.send("c", seconds, id=id)
     await turns.stop("c", "d")
     spawn(turns.serve(answer, keep=0.1))
@@ -341,6 +355,7 @@ async def test_only_a_new_message_moves_a_conversation_up(
 async def test_a_new_server_lists_what_a_dead_one_has_answered_and_not_listed(
     client: runnel.Client, topic: str, turns: Turns, spawn: Spawn
 ) -> None:
+    await client.append("ada/.conversations", '{"entries": [], "complete": true}', topic=topic)
     await store_turns(client, topic, range(1), "ada/c")
     await client.append("ada/c/0", ["{}"], close=True, topic=f"{topic}.output")
     async with client.attach("ada/c", topic=topic) as hold:
@@ -349,7 +364,7 @@ async def test_a_new_server_lists_what_a_dead_one_has_answered_and_not_listed(
     await until(lambda: titles(turns))
 
 
-@pytest.mark.parametrize("way", ["together", "command", "unnoticed"])
+@pytest.mark.parametrize("way", ["together", "command", "unnoticed", "erasure"])
 async def test_an_index_keeps_no_deleted_name(
     way: str, cluster: Cluster, client: runnel.Client, topic: str, turns: Turns
 ) -> None:
@@ -368,8 +383,12 @@ async def test_an_index_keeps_no_deleted_name(
             await asyncio.to_thread(subprocess.check_call, command, env=cluster.environment())
     else:
         await asyncio.gather(*(client.delete(name, topic=topic, force=True) for name in names))
+    if way == "unnoticed":
         await turns.list("ada/")
         await until(is_clean)
+    elif way == "erasure":
+        command = [PROGRAM, "cluster", "erase"]
+        await asyncio.to_thread(subprocess.check_call, command, env=cluster.environment())
     assert await is_clean() and await titles(turns) == [("ada/kept", "Question 0")]
 
 
@@ -436,35 +455,65 @@ async def test_a_trim_fits_in_a_topic_that_takes_only_small_messages(
     assert await ids(turns) == ["new"]
 
 
-async def trim_ahead_of_a_wait(turns: Turns, spawn: Spawn, device: Device) -> dict[str, Any]:
+async def wait_behind_a_secret(turns: Turns, spawn: Spawn, device: Device, **options: Any) -> dict[str, Any]:
     async def answer(turn: Turn) -> AsyncIterator[str]:
         yield "secret" if turn.id == "a" else await turn.wait("approval")
 
     for id in "ab":
         await turns.send("c", "?", id=id)
-    spawn(turns.serve(answer))
+    spawn(turns.serve(answer, **options))
     waiting = await device.sees("b", status="waiting")
-    await trim_all(turns, "c", left=1)
+    await asyncio.sleep(0.3)
     return waiting
 
 
-@pytest.mark.xfail(strict=True, reason="the broker keeps all that follows an unfinished turn's message")
-async def test_a_trim_takes_an_answer_that_lies_behind_an_unfinished_message(
+async def test_a_trim_refuses_to_hide_an_answer_that_lies_behind_an_unfinished_message(
     client: runnel.Client, topic: str, turns: Turns, spawn: Spawn, device: Device
 ) -> None:
-    await trim_ahead_of_a_wait(turns, spawn, device)
-    assert b"secret" not in await stored(client, topic, "c")
-
-
-async def test_a_later_trim_takes_the_answer_that_one_has_hidden(
-    client: runnel.Client, topic: str, turns: Turns, spawn: Spawn, device: Device
-) -> None:
-    waiting = await trim_ahead_of_a_wait(turns, spawn, device)
-    await asyncio.sleep(0.3)
+    waiting = await wait_behind_a_secret(turns, spawn, device)
+    with pytest.raises(Busy):
+        await turns.trim("c", 0)
+    assert await ids(turns) == ["a", "b"]
     await turns.reply("c", "b", "yes")
     await settle(client, topic)
     # This spares the second turn, unless the machine is slow.
     await turns.trim("c", time.time() - (waiting["started_at"] or 0) / 1000 - 0.1)
+    assert b"secret" not in await stored(client, topic, "c")
+
+
+async def test_keep_tries_again_when_a_waiting_turn_is_stopped(
+    client: runnel.Client, topic: str, turns: Turns, spawn: Spawn, device: Device
+) -> None:
+    async def is_gone() -> bool:
+        return b"secret" not in await stored(client, topic, "c")
+
+    await wait_behind_a_secret(turns, spawn, device, keep=0.001)
+    assert await ids(turns) == ["a", "b"]
+    await turns.stop("c", "b")
+    await until(is_gone)
+
+
+async def test_a_trim_takes_the_answer_that_an_earlier_release_has_hidden(
+    client: runnel.Client, topic: str, turns: Turns, spawn: Spawn
+) -> None:
+    life = await add_records(
+        client,
+        topic,
+        *({"type": "message", "id": id, "content": id} for id in "ab"),
+        {"type": "start", "id": "a", "epoch": 0},
+        {"type": "end", "id": "a", "status": "completed", "text": "secret"},
+    )
+    queued = [{"seq": 2, "parent": "a", "status": "queued", "ended_at": None, "error": None, "size": 0}]
+    state = {"life": life, "seq": 4, "summary": {"count": 2, "title_seq": 1}, "turns": queued}
+    await add_records(client, topic, {"type": "trim", "state": state})
+    await asyncio.sleep(1)
+    assert await ids(turns) == ["b"]
+    with pytest.raises(Busy):
+        await turns.trim("c", 0)
+    spawn(turns.serve(echo))
+    await settle(client, topic)
+    # This spares the second turn, unless the machine is slow.
+    await turns.trim("c", time.time() - ((await turns.read("c"))[0]["ended_at"] or 0) / 1000 + 0.5)
     assert b"secret" not in await stored(client, topic, "c")
 
 
@@ -496,24 +545,23 @@ async def test_an_earlier_library_s_checkpoint_hides_no_carried_turn(
     assert await titles(turns) == [("ada/c", "kept")]
 
 
-@pytest.mark.parametrize("is_answered_first", [False, True])
 async def test_a_trim_keeps_a_queue_that_outgrows_its_record(
-    is_answered_first: bool, client: runnel.Client, topic: str, turns: Turns, spawn: Spawn
+    client: runnel.Client, topic: str, turns: Turns, spawn: Spawn
 ) -> None:
     await client.admin.set_topic(topic, max_message_bytes=4096)
     queued = [await turns.send("c", str(number), id=f"{number:0200}") for number in range(30)]
     await turns.stop("c", queued[0])
     stopped_at = ((await turns.read("c"))[0]["ended_at"] or 0) / 1000
     await asyncio.sleep(1)
-    if is_answered_first:
-        spawn(turns.serve(echo))
-        await settle(client, topic)
+    with pytest.raises(Busy):
+        await turns.trim("c", 0)
+    assert len(await turns.read("c")) == 30
+    spawn(turns.serve(echo))
+    await settle(client, topic)
     before = await turns.read("c")
     # This spares the second turn, unless the machine is slow.
     count = await turns.trim("c", time.time() - stopped_at - 0.5)
     assert count > 0 and await turns.read("c") == before[count:]
-    spawn(turns.serve(echo))
-    await settle(client, topic)
     assert {turn["status"] for turn in await turns.read("c")} == {"completed"}
 
 
@@ -610,3 +658,95 @@ async def test_a_conversation_that_begins_during_its_folder_s_deletion_is_listed
     gate.before(rb"\.conversations", begin)
     assert await gate.turns.delete_all("ada/") == 1
     assert await titles(turns) == [("ada/new", "new")]
+
+
+async def is_marked_complete(client: runnel.Client, topic: str) -> bool:
+    with contextlib.suppress(runnel.Refused):
+        return b'"complete":true' in await stored(client, topic, "ada/.conversations")
+    return False
+
+
+@pytest.mark.parametrize("has_new_index", [False, True])
+async def test_a_conversation_that_outlives_its_folder_s_index_is_listed(
+    has_new_index: bool, client: runnel.Client, topic: str
+) -> None:
+    async def has_expired() -> bool:
+        return not (await client.inspect("ada/.conversations", topic=topic)).exists
+
+    turns = await Turns.open(client, topic, idle=1)
+    for name in ("ada/waits", "ada/below/waits"):
+        await turns.send(name, "first")
+    before = await turns.list("ada/")
+    await until(has_expired)
+    await client.admin.set_topic(topic, idle=3600)
+    if has_new_index:
+        await turns.send("ada/new", "second")
+    listed = await turns.list("ada/")
+    assert [it["title"] for it in listed] == ["second"] * has_new_index + ["first"]
+    assert listed[-1]["updated_at"] <= before[0]["updated_at"]
+    await until(lambda: is_marked_complete(client, topic))
+    assert await turns.list("ada/") == listed
+
+
+async def test_a_quiet_folder_s_index_loses_an_expired_name(client: runnel.Client, topic: str) -> None:
+    async def is_clean() -> bool:
+        await turns.send("ada/kept", "?")
+        await asyncio.sleep(0.5)
+        return b"gone" not in await stored(client, topic, "ada/.conversations")
+
+    turns = await Turns.open(client, topic, idle=3)
+    await store_turns(client, topic, range(1), "ada/gone")
+    await turns.reindex()
+    await client.delete("ada/gone", topic=topic, force=True)
+    await until(is_clean)
+    assert len(await turns.read("ada/kept")) < 50
+
+
+async def test_a_list_has_more_than_ten_thousand_conversations(
+    client: runnel.Client, topic: str, turns: Turns
+) -> None:
+    count, message = 10_050, '{"type":"message","id":"a"}'
+    for batch in range(0, count, 1005):
+        sends = (client.send(f"ada/{it}", message, topic=topic) for it in range(batch, batch + 1005))
+        entries = [[str(batch + it), at.life, 1, None] for it, at in enumerate(await asyncio.gather(*sends))]
+        await add_records(client, topic, {"entries": entries, "complete": True}, name="ada/.conversations")
+    # This compacts the index.
+    await turns.delete("ada/7")
+    names, before = list[str](), None
+    while page := await turns.list("ada/", limit=1000, before=before):
+        names, before = [*names, *(it["name"] for it in page)], page[-1]["cursor"]
+    assert len(names) == len(set(names)) == count - 1
+
+
+@pytest.mark.parametrize("status", ["completed", "running"])
+async def test_a_conversation_that_was_copied_from_a_shard_with_higher_tokens_is_answered(
+    status: str, client: runnel.Client, topic: str, turns: Turns, spawn: Spawn, device: Device
+) -> None:
+    await add_records(client, topic, {"type": "message", "id": "a", "content": "?"})
+    await add_records(client, topic, {"type": "start", "id": "a", "epoch": 1 << 60})
+    if status == "completed":
+        await add_records(client, topic, {"type": "end", "id": "a", "status": status})
+    spawn(turns.serve(echo))
+    await device.sees(await turns.send("c", "hello"), status="completed", text="hello")
+
+
+@pytest.mark.parametrize("is_followed", [False, True])
+async def test_a_posted_message_with_an_archived_id_is_no_new_turn(
+    is_followed: bool, client: runnel.Client, topic: str, turns: Turns, spawn: Spawn
+) -> None:
+    await store_turns(client, topic, range(600))
+    spawn(turns.serve(names_history, history=2))
+    await settle(client, topic)
+    async with contextlib.aclosing(turns.watch("c", last=2)) as events:
+        await anext(events)
+        posted = [{"type": "message", "id": "3", "parent": "2"}, {"type": "message", "id": "new"}]
+        await add_records(client, topic, *posted[: 1 + is_followed])
+        await settle(client, topic)
+        if not is_followed:
+            await add_records(client, topic, posted[1])
+            await settle(client, topic)
+        assert await ids(turns) == [*map(str, range(600)), "new"]
+        while (event := await anext(events))["type"] != "snapshot":
+            pass
+        assert "3" not in [turn["id"] for turn in event["turns"]]
+    assert (await turns.read("c", last=1))[0]["text"] == "598 599"

@@ -1150,7 +1150,11 @@ test("conversations are listed, renamed, trimmed and deleted", async (t) => {
   await turns.rename("ada/1", "Refunds");
   await turns.delete("ada/2");
   deepEqual([await turns.reindex("ada/"), await titles()], [2, ["About ada/3", "Refunds"]]);
-  await turns.send("ada/1", "kept", { whenBusy: "interrupt" });
+  await turns.send("ada/1", "queued", { whenBusy: "interrupt" });
+  await sleep(100);
+  await rejects(turns.trim("ada/1", 0), Busy);
+  await turns.stop("ada/1");
+  await turns.send("ada/1", "kept");
   await until(() => turns.trim("ada/1", 0));
   deepEqual(
     (await turns.read("ada/1")).map(({ content }) => content),

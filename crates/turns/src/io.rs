@@ -242,6 +242,17 @@ impl Io {
 
     /// Lists all shards at once. With `is_unread`, only the channels that the group `default` has yet to read.
     pub async fn channels(&self, topic: &str, prefix: &str, is_unread: bool) -> Outcome<Vec<ChannelInfo>> {
+        self.pick_channels(topic, prefix, is_unread, Some).await
+    }
+
+    /// Like [`channels`](Self::channels), but keeps only what `pick` makes of each.
+    pub async fn pick_channels<T>(
+        &self,
+        topic: &str,
+        prefix: &str,
+        is_unread: bool,
+        pick: impl Fn(ChannelInfo) -> Option<T>,
+    ) -> Outcome<Vec<T>> {
         let cluster = self.cluster(Operation::Ready).await?;
         let page = |shard, after| Operation::List {
             shard,
@@ -260,7 +271,7 @@ impl Io {
                 let Reply::Listing { channels, next, children } = reply else {
                     return Err(Failure::unfitting_answer());
                 };
-                found.extend(channels);
+                found.extend(channels.into_iter().filter_map(&pick));
                 pages.extend((!next.is_empty()).then_some((shard, next)));
                 let split_off = children.into_iter().map(ShardId).filter(|&child| known.insert(child));
                 pages.extend(split_off.map(|child| (child, after.clone())));

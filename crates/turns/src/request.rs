@@ -47,6 +47,7 @@ enum Op {
     Delete { conversation: String },
     DeleteAll { folder: String },
     Unlist { conversation: String },
+    CompactIndexes {},
     Serve(server::Serve),
     Metrics {},
     Sweep { quiet: u64 },
@@ -86,6 +87,7 @@ pub fn begin(
         | Op::Serve(_)
         | Op::Reindex { .. }
         | Op::DeleteAll { .. }
+        | Op::CompactIndexes {}
         | Op::Sweep { .. } => io.clone(),
         _ => io.ending_by(made_at + io.timeout),
     };
@@ -101,10 +103,11 @@ pub fn begin(
         Op::Watch(request) => task(watch::watch(topic, call, control, request)),
         Op::List(list) => task(index::list(topic, list)),
         Op::Reindex { prefix } => task(index::rebuild(topic, prefix)),
-        Op::Trim { conversation, older_than } => task(removal::trim(topic, conversation, older_than)),
+        Op::Trim { conversation, older_than } => task(removal::trim_fully(topic, conversation, older_than)),
         Op::Delete { conversation } => task(removal::delete(topic, conversation)),
         Op::DeleteAll { folder } => task(removal::delete_all(topic, folder)),
         Op::Unlist { conversation } => task(async move { index::unlist(&topic, &conversation).await }),
+        Op::CompactIndexes {} => task(index::compact_all(topic)),
         Op::Serve(settings) => task(server::serve(topic, call, control, settings)),
         Op::Metrics {} => task(ready(Ok(topic.with_metrics(|metrics| metrics.to_text(&topic.name))))),
         Op::Sweep { quiet } => task(async move { outputs::sweep(&topic, quiet).await }),

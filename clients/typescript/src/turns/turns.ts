@@ -95,7 +95,7 @@ export interface ServeOptions {
   onError?: (error: unknown, conversation: string) => void;
 }
 
-/** The message was rejected and not stored, because the conversation has an unfinished turn. */
+/** An unfinished turn is in the way: a message was rejected and not stored, or a trim has left old turns. */
 export class Busy extends Error {
   override readonly name = "Busy";
 }
@@ -243,9 +243,13 @@ export class Turns<Content = unknown> {
     return this[LINK].ask("reindex", { prefix });
   }
 
-  /** Removes the oldest turns as far as they ended so many milliseconds ago, and counts them. It needs `admin`. */
+  /**
+   * Removes the oldest turns as far as they ended so many milliseconds ago, and counts them. It needs `admin`.
+   * It throws `Busy` if old turns are left, since a turn that was queued behind them must stay. Trim again later.
+   */
   async trim(conversation: string, olderThan: number): Promise<number> {
-    return this[LINK].ask("trim", { conversation, older_than: millis("an age", olderThan) });
+    const fields = { conversation, older_than: millis("an age", olderThan) };
+    return this[LINK].ask<number>("trim", fields).catch(throwing(Busy));
   }
 
   /** Deletes a conversation, if it exists, with all its answers. It needs `admin` on both topics. */

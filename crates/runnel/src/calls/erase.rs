@@ -59,7 +59,7 @@ pub async fn erase(
     Args { timeout, archive, key, ignore_backups }: Args,
     connection: &Connection,
 ) -> Result<()> {
-    let mut shortfalls = Vec::new();
+    let mut shortfalls = super::turns::compact_indexes(connection).await?;
     for archive in &archive {
         let (location, client) = (key.locate(archive)?, connection.builder()?);
         shortfalls.extend(tokio::task::spawn_blocking(move || record_erasure(&location, client)).await??);

@@ -55,6 +55,27 @@ pub async fn delete_with_outputs(
     Ok(())
 }
 
+/// Takes the names of conversations that have gone out of their folders' indexes. Says in which topics some may be left.
+pub async fn compact_indexes(connection: &Connection) -> Result<Vec<String>> {
+    let mut shortfalls = Vec::new();
+    let compact = async |client: &Client| {
+        let cluster = client.ready().await?;
+        for topic in
+            cluster.topics.iter().filter(|it| it.holds_turns && !cluster.is_named_for_outputs(&it.name))
+        {
+            if let Err(failure) = client.turns(&topic.name, u64::MAX).ask("compact_indexes", "{}").await {
+                let topic = &topic.name;
+                shortfalls.push(format!(
+                    "the lists of the topic {topic} may still have names of expired conversations: {failure}"
+                ));
+            }
+        }
+        Ok(())
+    };
+    connection.with_client(compact).await?;
+    Ok(shortfalls)
+}
+
 /// An output's name is its conversation's, a slash and a fencing token.
 async fn list_outputs(client: &Client, named: &Named) -> Result<Vec<Channel>, Failure> {
     let (topic, prefix) = (format!("{}.output", named.topic), format!("{}/", named.channel));

@@ -9,17 +9,20 @@
 //!
 //! Nor do names. Whoever writes a name looks for its conversation afterwards, and a deletion
 //! reads the index after its conversation has gone. So whichever comes second takes the name out.
+//!
+//! An index expires like any channel, and a conversation can outlive it, as while a turn waits. So a list trusts an index
+//! only if it is marked `complete`. Otherwise it asks every shard, adds what is missing, and sets that mark.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use futures_channel::oneshot;
-use futures_util::future::{ok, try_join_all};
+use futures_util::future::{ok, ready, try_join_all};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use runnel_client_core::{ANY_GENERATION, Operation, Outcome};
 use runnel_proto::name::TURNS_INDEX;
 use runnel_proto::wire::append::Mode;
-use runnel_proto::wire::{Append, Effects, Empty, Follow, effects, follow};
+use runnel_proto::wire::{Append, ChannelInfo, Effects, Empty, Follow, effects, follow};
 use runnel_proto::{Code, Position};
 use serde::{Deserialize, Serialize};
 
@@ -32,8 +35,10 @@ use crate::topic::{Topic, check_conversation};
 use crate::transcript::title_in;
 
 const COMPACT_EVERY: u64 = 256;
-/// A compaction keeps the newest so many, which bounds its cost if all conversations are in one folder.
-const MAX_LISTED: usize = 10_000;
+/// An index is compacted that much less often for each so many bytes that it has, which bounds the cost of a message.
+const COMPACTED_BYTES: u64 = 512 << 10;
+/// An index that is in use is also compacted after so many milliseconds, or after the topic's `idle` if that is shorter.
+const COMPACT_AFTER: u64 = 86_400_000;
 const MAX_PAGE: usize = 1_000;
 /// How many conversations are read or deleted at once.
 pub const AT_ONCE: usize = 64;
@@ -53,6 +58,22 @@ type Stored = (String, u64, u64, Option<Recency>);
 struct Entry {
     title: Position,
     recency: Recency,
+}
+
+#[derive(Default)]
+struct Index {
+    entries: BTreeMap<String, Entry>,
+    /// The last record that has been read.
+    end: Option<Position>,
+    /// Whether it has every conversation that was there before it began.
+    is_complete: bool,
+}
+
+impl Index {
+    fn note(&mut self, leaf: String, title: Position, recency: Recency) {
+        let entry = self.entries.entry(leaf).or_default();
+        (entry.title, entry.recency) = (entry.title.max(title), entry.recency.max(recency));
+    }
 }
 
 #[derive(Deserialize)]
@@ -78,8 +99,9 @@ pub fn check_folder(folder: &str) -> Outcome<&str> {
         .ok_or_else(|| refused(Code::BadName, "a folder's name must end in a slash, as in \"ada/\""))
 }
 
-fn committing(entries: &[String], trim_through: Option<Position>) -> Append {
+fn committing(entries: &[String], is_complete: bool, trim_through: Option<Position>) -> Append {
     let record = Object::of_type("listed").with_raw("entries", &["[", &entries.join(","), "]"]);
+    let record = record.with_flag("complete", is_complete);
     let effects = Some(Effects { group: Some(effects::Group::Commit(Empty {})), trim_through });
     Append { messages: vec![outgoing(record)], effects, ..Append::default() }
 }
@@ -154,7 +176,11 @@ pub async fn touch(before: &Conversation, title: Position, time: Option<u64>) {
     match add(&Topic { io, ..topic.clone() }, name, title, time).await {
         Ok(()) => {
             let (own, name) = (in_background(topic), name.clone());
-            topic.io.spawn(async move { _ = unlist_if_gone(&own, &name).await });
+            let previous = transcript.summary.last_time;
+            topic.io.spawn(async move {
+                _ = unlist_if_gone(&own, &name).await;
+                _ = compact_if_old(&own, &name, previous).await;
+            });
         }
         // Its worker lists it too, but behind an unfinished turn that may take days.
         Err(failure) if is_setback(&failure) && transcript.current().is_some() => {
@@ -167,10 +193,38 @@ pub async fn touch(before: &Conversation, title: Position, time: Option<u64>) {
 async fn add(topic: &Topic, name: &str, title: Position, time: Option<u64>) -> Outcome<()> {
     let Some((folder, leaf)) = name.rsplit_once('/') else { return Ok(()) };
     let entry: Stored = (leaf.into(), title.life, title.seq, time.map(|time| (time, 0)));
-    let appended =
-        topic.io.append(topic.channel(&index_of(folder)), committing(&[encode(entry)], None)).await?;
-    if appended.end.is_some_and(|end| end.seq.is_multiple_of(COMPACT_EVERY)) {
-        compact_later(topic, folder, BTreeSet::new());
+    append(topic, folder, committing(&[encode(entry)], false, None)).await
+}
+
+async fn append(topic: &Topic, folder: &str, append: Append) -> Outcome<()> {
+    let seq = topic.io.append(topic.channel(&index_of(folder)), append).await?.end.unwrap_or_default().seq;
+    if seq.is_multiple_of(COMPACT_EVERY) {
+        let (own, folder) = (in_background(topic), folder.to_owned());
+        topic.io.spawn(async move {
+            if let Ok(info) = own.io.inspect(own.channel(&index_of(&folder))).await
+                && (seq / COMPACT_EVERY)
+                    .is_multiple_of((1 + info.history_bytes / COMPACTED_BYTES).next_power_of_two())
+            {
+                _ = compact(&own, &folder, BTreeSet::new()).await;
+            }
+        });
+    }
+    Ok(())
+}
+
+/// Takes expired names out of a folder that has few messages. Each conversation looks once in a period: `previous` is
+/// the time of its message before this one.
+async fn compact_if_old(topic: &Topic, name: &str, previous: u64) -> Outcome<()> {
+    let cluster = topic.io.cluster(Operation::Ready).await?;
+    let period =
+        cluster.topic(topic.name.as_bytes()).map_or(COMPACT_AFTER, |it| it.idle.clamp(1, COMPACT_AFTER));
+    let now = topic.io.time();
+    if let Some((folder, _)) = name.rsplit_once('/').filter(|_| previous / period != now / period) {
+        let oldest = Follow { max_bytes: 1, ..Follow::default() };
+        let page = topic.io.follow(topic.channel(&index_of(folder)), oldest).await?;
+        if page.messages.first().is_some_and(|message| message.time + period < now) {
+            compact(topic, folder, BTreeSet::new()).await?;
+        }
     }
     Ok(())
 }
@@ -179,35 +233,62 @@ fn index_of(folder: &str) -> String {
     format!("{folder}{TURNS_INDEX}")
 }
 
-/// The entries, newest first, and the last position of the index.
-async fn read(topic: &Topic, folder: &str) -> Outcome<(Vec<(String, Entry)>, Option<Position>)> {
-    let (mut entries, mut after) = (BTreeMap::<String, Entry>::new(), None);
-    let mut generation = None;
+async fn read(topic: &Topic, folder: &str) -> Outcome<Index> {
+    let (mut index, mut generation) = (Index::default(), None);
     loop {
-        let follow = Follow { start: after.map(follow::Start::After), generation, ..Follow::default() };
+        let follow = Follow { start: index.end.map(follow::Start::After), generation, ..Follow::default() };
         let Some(page) = unless(GONE, topic.io.follow(topic.channel(&index_of(folder)), follow).await)?
         else {
-            entries.clear();
-            if after.take().is_some() { continue } else { break }
+            if std::mem::take(&mut index).end.is_some() { continue } else { return Ok(index) }
         };
         for message in &page.messages {
-            let stored: Option<Vec<Stored>> =
-                Fields::of(&String::from_utf8_lossy(&message.body)).get("entries");
-            for (leaf, life, seq, recency) in stored.unwrap_or_default() {
-                let (entry, own) =
-                    (entries.entry(leaf).or_default(), message.position.unwrap_or_default().seq);
-                entry.title = entry.title.max(Position::new(life, seq));
-                entry.recency = entry.recency.max(recency.unwrap_or((message.time, own)));
+            let body = String::from_utf8_lossy(&message.body);
+            let (record, own) = (Fields::of(&body), message.position.unwrap_or_default().seq);
+            index.is_complete |= record.is_true("complete");
+            for (leaf, life, seq, recency) in record.get::<Vec<Stored>>("entries").unwrap_or_default() {
+                index.note(leaf, Position::new(life, seq), recency.unwrap_or((message.time, own)));
             }
         }
-        (after, generation) = (Some(next_after(&page)), Some(page.generation));
-        if after >= page.end {
-            break;
+        (index.end, generation) = (Some(next_after(&page)), Some(page.generation));
+        if index.end >= page.end {
+            return Ok(index);
         }
     }
-    let mut entries = Vec::from_iter(entries);
-    entries.sort_unstable_by(|one, other| (other.1.recency, &other.0).cmp(&(one.1.recency, &one.0)));
-    Ok((entries, after))
+}
+
+/// Adds the conversations that an index lacks, and stores them and the mark in the background, if the token may.
+async fn complete(topic: &Topic, folder: &str, index: &mut Index) -> Outcome<()> {
+    let prefix = format!("{folder}/");
+    let missing_leaf = |channel: ChannelInfo| {
+        let name = str::from_utf8(&channel.name).ok().filter(|name| check_conversation(name).is_ok())?;
+        let leaf = name.strip_prefix(&prefix).filter(|leaf| !leaf.contains('/'))?;
+        // A rename's entry has no time.
+        index.entries.get(leaf).is_none_or(|entry| entry.recency.0 == 0).then(|| leaf.to_owned())
+    };
+    let leaves = topic.io.pick_channels(&topic.name, &prefix, false, missing_leaf).await?;
+    let looks = leaves.into_iter().map(|leaf| async move {
+        let loaded = Conversation::loaded(topic, &format!("{folder}/{leaf}"), Want::Last(1)).await;
+        Ok(unless(&[Code::BadRequest], loaded)?.and_then(|it| it.listing()).map(|listing| (leaf, listing)))
+    });
+    let missing: Vec<_> =
+        stream::iter(looks).buffer_unordered(AT_ONCE).try_filter_map(ok).try_collect().await?;
+    for (leaf, listing) in &missing {
+        index.note(leaf.clone(), listing.title, (listing.time, 0));
+    }
+    if !index.entries.is_empty() {
+        let (own, folder) = (in_background(topic), folder.to_owned());
+        // If this fails, the next list asks the shards again.
+        topic.io.spawn(async move { _ = store_completion(&own, &folder, missing).await });
+    }
+    Ok(())
+}
+
+async fn store_completion(topic: &Topic, folder: &str, missing: Vec<(String, Listing)>) -> Outcome<()> {
+    let writes = missing
+        .into_iter()
+        .map(|(leaf, listing)| async move { listing.write(topic, &format!("{folder}/{leaf}")).await });
+    stream::iter(writes).buffer_unordered(AT_ONCE).try_collect::<()>().await?;
+    append(topic, folder, Append { mode: Mode::Existing.into(), ..committing(&[], true, None) }).await
 }
 
 async fn exists(topic: &Topic, name: &str) -> Outcome<bool> {
@@ -241,20 +322,18 @@ fn compact_later(topic: &Topic, folder: &str, gone: BTreeSet<String>) {
 /// Rewrites the index without the names that have no conversation. If some are given, it does so only if it has any of them.
 async fn compact(topic: &Topic, folder: &str, mut found_gone: BTreeSet<String>) -> Outcome<()> {
     loop {
-        let (mut entries, end) = read(topic, folder).await?;
+        let mut index = read(topic, folder).await?;
         // One of them may have begun again.
-        let listed =
-            entries.iter().map(|(leaf, _)| leaf).filter(|&leaf| found_gone.contains(leaf)).cloned().collect();
+        let listed = index.entries.keys().filter(|&leaf| found_gone.contains(leaf)).cloned().collect();
         let gone = absent(topic, folder, listed).await?;
         if gone.is_empty() && !found_gone.is_empty() {
             return Ok(());
         }
-        entries.retain(|(leaf, _)| !gone.contains(leaf));
-        entries.truncate(MAX_LISTED);
-        if unless(GONE, replace(topic, folder, &entries, end).await)?.is_none() {
+        index.entries.retain(|leaf, _| !gone.contains(leaf));
+        if unless(GONE, replace(topic, folder, &index).await)?.is_none() {
             return Ok(());
         }
-        let more = absent(topic, folder, entries.into_iter().map(|(leaf, _)| leaf).collect()).await?;
+        let more = absent(topic, folder, index.entries.into_keys().collect()).await?;
         if more.is_empty() {
             return Ok(());
         }
@@ -263,13 +342,22 @@ async fn compact(topic: &Topic, folder: &str, mut found_gone: BTreeSet<String>) 
     }
 }
 
-/// Appends the entries, and trims the index through `end`.
-async fn replace(
-    topic: &Topic,
-    folder: &str,
-    entries: &[(String, Entry)],
-    end: Option<Position>,
-) -> Outcome<()> {
+/// Takes the names of expired and deleted conversations out of every index of the topic, so that they can be erased.
+pub async fn compact_all(topic: Topic) -> Outcome<()> {
+    let folder_of = |channel: ChannelInfo| {
+        Some(str::from_utf8(&channel.name).ok()?.strip_suffix(TURNS_INDEX)?.to_owned())
+    };
+    let (topic, folders) = (&topic, topic.io.pick_channels(&topic.name, "", false, folder_of).await?);
+    let work = folders.into_iter().map(|folder| async move {
+        let leaves: BTreeSet<_> = read(topic, &folder).await?.entries.into_keys().collect();
+        if leaves.is_empty() { Ok(()) } else { compact(topic, &folder, leaves).await }
+    });
+    // One folder's failure keeps no name in another.
+    stream::iter(work).buffer_unordered(AT_ONCE).fold(Ok(()), |all, one| ready(all.and(one))).await
+}
+
+/// Appends the entries, and trims the records that they were read from.
+async fn replace(topic: &Topic, folder: &str, Index { entries, end, is_complete }: &Index) -> Outcome<()> {
     let room = topic.max_record_bytes().await?.saturating_sub(RECORD_OVERHEAD);
     let all: Vec<_> =
         entries.iter().map(|(leaf, it)| encode((leaf, it.title.life, it.title.seq, it.recency))).collect();
@@ -279,7 +367,7 @@ async fn replace(
         while count < left.len() && (count == 0 || bytes + left[count].len() < room) {
             (count, bytes) = (count + 1, bytes + left[count].len() + 1);
         }
-        let append = committing(&left[..count], end.filter(|_| count == left.len()));
+        let append = committing(&left[..count], *is_complete, end.filter(|_| count == left.len()));
         topic
             .io
             .append(topic.channel(&index_of(folder)), Append { mode: Mode::Existing.into(), ..append })
@@ -301,7 +389,12 @@ pub async fn list(topic: Topic, List { folder, limit, before }: List) -> Outcome
     };
     let unparsed = || refused(Code::BadRequest, "`before` is not the `cursor` of a listed conversation");
     let before: Option<(Recency, String)> = before.map(|it| parse(&it).ok_or_else(unparsed)).transpose()?;
-    let (mut entries, _) = read(&topic, check_folder(&folder)?).await?;
+    let mut index = read(&topic, check_folder(&folder)?).await?;
+    if !index.is_complete {
+        complete(&topic, check_folder(&folder)?, &mut index).await?;
+    }
+    let mut entries = Vec::from_iter(index.entries);
+    entries.sort_unstable_by(|one, other| (other.1.recency, &other.0).cmp(&(one.1.recency, &one.0)));
     entries
         .retain(|(leaf, it)| before.as_ref().is_none_or(|before| (it.recency, leaf) < (before.0, &before.1)));
     let (mut listed, mut gone, mut left) = (Vec::new(), BTreeSet::new(), &entries[..]);

@@ -13,9 +13,9 @@ use super::index::AT_ONCE;
 use super::view::Cursor;
 use super::{Conversation, GONE, next_after};
 use crate::io::refused;
-use crate::json::Fields;
+use crate::json::{Fields, Object};
 use crate::topic::Topic;
-use crate::transcript::{CHECKPOINT_EVERY, Checkpoint, Hashes, Transcript, Trim};
+use crate::transcript::{CHECKPOINT_EVERY, Checkpoint, Hashes, Transcript, Trim, Turn};
 
 /// A turn's message, start and end, and its share of the checkpoints.
 const RECORDS_PER_TURN: u64 = 4;
@@ -223,6 +223,21 @@ impl Conversation {
     pub(super) async fn has_id(&self, id: &str) -> Outcome<bool> {
         Ok(self.transcript.knows(id)
             || self.archives_before(u64::MAX).await?.iter().any(|ids| ids.contains(id)))
+    }
+
+    /// The record that drops a turn, if an earlier one has its id. Readers ignore only a recent id, and not every
+    /// sender can look up the others. Later archives are passed over, since they may have the turn's own id.
+    pub async fn duplicate_record(&self, turn: &Turn) -> Outcome<Option<Object>> {
+        if turn.is_checked
+            || turn.attempt > 0
+            || !self.archives_before(turn.seq).await?.iter().any(|ids| ids.contains(&turn.id))
+        {
+            return Ok(None);
+        }
+        let earlier =
+            Conversation::loaded(&self.topic, &self.name, Want::Before(self.cursor(turn), 1)).await?;
+        let previous = earlier.transcript.turns.range(..turn.seq).next_back().map(|(_, it)| &it.id);
+        Ok(Some(Object::of_type("duplicate").with("id", &turn.id).with("previous", previous)))
     }
 
     fn lost_start(&self) -> Failure {

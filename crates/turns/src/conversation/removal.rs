@@ -10,7 +10,7 @@ use runnel_proto::{Code, Position};
 use super::index::{self, AT_ONCE, check_folder};
 use super::load::SHORT_PAGE_BYTES;
 use super::{Conversation, GONE, Want};
-use crate::io::{outgoing, unless};
+use crate::io::{outgoing, refused, unless};
 use crate::json::Object;
 use crate::topic::{Topic, check_conversation};
 use crate::transcript::{Checkpoint, Cuts, Hashes, Transcript};
@@ -60,8 +60,29 @@ pub async fn delete_all(topic: Topic, folder: String) -> Outcome<usize> {
     Ok(conversations.len())
 }
 
-/// Removes the oldest turns, as far as they all ended more than so many milliseconds ago, and counts them.
-pub async fn trim(topic: Topic, name: String, older_than: u64) -> Outcome<usize> {
+/// What a trim has done.
+#[derive(Clone, Copy)]
+pub struct Trimmed {
+    pub turns: usize,
+    /// Whether old turns are left, because their records lie behind the message of a turn that must stay.
+    falls_short: bool,
+}
+
+/// Like [`trim`], but refused with `NOT_AVAILABLE` if old turns are left. Counts the turns that it has taken.
+pub async fn trim_fully(topic: Topic, name: String, older_than: u64) -> Outcome<usize> {
+    let Trimmed { turns, falls_short } = trim(topic, name.clone(), older_than).await?;
+    if falls_short {
+        let why = format!(
+            "{turns} turns of the conversation {name:?} are trimmed, and other old ones are left, since a turn that \
+             was queued behind them must stay; trim again once that one has ended, or is old too"
+        );
+        return Err(refused(Code::NotAvailable, why));
+    }
+    Ok(turns)
+}
+
+/// Removes the oldest turns, as far as they all ended more than so many milliseconds ago and can go with all their records.
+pub async fn trim(topic: Topic, name: String, older_than: u64) -> Outcome<Trimmed> {
     check_conversation(&name)?;
     loop {
         let conversation = Conversation::loaded(&topic, &name, Want::Last(0)).await?;
@@ -70,17 +91,30 @@ pub async fn trim(topic: Topic, name: String, older_than: u64) -> Outcome<usize>
         // A record may be younger than its date, but it is not from the future.
         let doubt = doubts.iter().find(|doubt| doubt.until >= limit && older_than > 0);
         let cutoff = limit.saturating_sub(doubt.map_or(0, |doubt| doubt.width));
-        if let Some(Some(count)) =
+        if let Some(Some(trimmed)) =
             unless(&[Code::WrongPosition], unless(GONE, conversation.trim(cutoff).await))?
         {
-            return Ok(count);
+            return Ok(trimmed);
         }
     }
 }
 
 impl Conversation {
-    async fn trim(&self, cutoff: u64) -> Outcome<usize> {
-        let Some((mut start, count)) = self.start_as_of(cutoff).await? else { return Ok(0) };
+    async fn trim(&self, cutoff: u64) -> Outcome<Trimmed> {
+        let mut cuts = Cuts::new(cutoff);
+        self.replay_while(|past, message| cuts.take(past, message)).await?;
+        if let Some(cut) = cuts.best() {
+            let past = self.replay_while(|past, message| {
+                past.apply(message);
+                past.position.seq < cut.through
+            });
+            self.begin_at(past.await?.cut()).await?;
+        }
+        Ok(Trimmed { turns: cuts.best().map_or(0, |cut| cut.turns), falls_short: cuts.falls_short() })
+    }
+
+    /// Makes an earlier state the conversation's start, and has the broker drop the records that it covers.
+    async fn begin_at(&self, mut start: Checkpoint) -> Outcome<()> {
         // The first record is a message, and the title that a6452b6b has copied from it is no rename.
         if (2..start.first()).contains(&self.transcript.summary.title_seq) {
             start.summary.title = self.given_title().await?;
@@ -91,20 +125,7 @@ impl Conversation {
         }
         let dropped = start.shrink_to(bytes);
         self.archive_ids_before(start.first(), dropped).await?;
-        self.append_for_trim(start.to_record("trim"), start.first() - 1).await?;
-        Ok(count)
-    }
-
-    /// The latest start that leaves out only turns which had ended by a time, and how many those are.
-    async fn start_as_of(&self, cutoff: u64) -> Outcome<Option<(Checkpoint, usize)>> {
-        let mut cuts = Cuts::new(cutoff);
-        self.replay_while(|past, message| cuts.take(past, message)).await?;
-        let Some(cut) = cuts.best() else { return Ok(None) };
-        let past = self.replay_while(|past, message| {
-            past.apply(message);
-            past.position.seq < cut.through
-        });
-        Ok(cut.state(&past.await?).map(|state| (state, cut.turns)))
+        self.append_for_trim(start.to_record("trim"), start.first() - 1).await.map(drop)
     }
 
     /// Has `apply` take the records from the conversation's start, until it says no or they end.

@@ -294,7 +294,7 @@ impl Watcher {
     /// Says whether the watcher can go on without a new snapshot.
     async fn take_records<T>(&mut self, page: &Followed, output: &mut Option<T>) -> Outcome<bool> {
         let transcript = &mut self.conversation.transcript;
-        let first = transcript.first();
+        let removals = transcript.removals();
         if transcript.position.life == 0 {
             transcript.position = page.after.unwrap_or_default();
             if transcript.position.seq != 0 {
@@ -319,7 +319,7 @@ impl Watcher {
             }
         }
         self.conversation.transcript.forget_finished();
-        Ok(self.conversation.transcript.first() == first)
+        Ok(self.conversation.transcript.removals() == removals)
     }
 
     async fn finish_output(&mut self) -> Outcome<()> {

@@ -210,7 +210,7 @@ async fn trim_for_room(topic: &Topic, name: &str) -> bool {
     let trimmed = removal::trim(topic.clone(), name.to_owned(), keep).await;
     trimmed
         .inspect_err(|failure| tracing::warn!("could not trim the conversation {name:?}: {failure}"))
-        .is_ok_and(|count| count > 0)
+        .is_ok_and(|trimmed| trimmed.turns > 0)
 }
 
 /// A message that `reject` keeps out is refused with `NOT_AVAILABLE`.

@@ -49,9 +49,6 @@ const HANDOVERS: &[Code] = &[
     Code::Closed,
 ];
 const SETBACK: Duration = Duration::from_secs(1);
-/// A turn that is older than so many milliseconds at an attempt's end is listed again, so that the index of its folder
-/// does not expire long before it.
-const RELIST_AFTER: u64 = 60_000;
 
 /// Keeps a loan alive.
 pub(super) struct Pulse<'a> {
@@ -141,7 +138,11 @@ pub(super) async fn run(server: &Server, loan: Loan) {
     if let Err(failure) = outcome {
         return worker.give_up(failure).await;
     }
-    let keep = server.settings.keep.filter(|_| worker.has_recorded_answer);
+    // A turn can end without an answer, as by a stop while it waits, and may have kept old ones from their trim.
+    let mut lent_turns = worker.conversation.transcript.turns.range(loan.held.committed.seq + 1..);
+    let has_ended_turn = lent_turns.any(|(_, turn)| turn.ended_at.is_some());
+    // A trim's own records bring a loan too, so one that fails halfway would otherwise repeat without end.
+    let keep = server.settings.keep.filter(|_| worker.has_recorded_answer || has_ended_turn);
     drop(worker);
     drop(loan);
     if let Some(keep) = keep
@@ -171,15 +172,14 @@ impl Worker<'_> {
         // A sender lists its message only if it may, if it lives, and if the index is in reach.
         let transcript = &self.conversation.transcript;
         let latest = transcript.turns.keys().fold(transcript.summary.title_seq, |one, &other| one.max(other));
-        let (listing, mut is_old) = (self.conversation.listing(), false);
+        let listing = self.conversation.listing();
         let mut listed = if latest > self.committed.seq { self.list() } else { None };
         if let Some(turn) = self.start().await? {
             self.answer(&turn).await?;
             self.wind_up().await;
-            is_old = topic.io.time() > turn.created_at + RELIST_AFTER;
         }
         let caught_up = self.conversation.catch_up().await;
-        if caught_up.is_ok() && (is_old || self.conversation.listing() != listing) {
+        if caught_up.is_ok() && self.conversation.listing() != listing {
             listed = self.list();
         }
         self.release_outputs(listed).await;
@@ -232,13 +232,19 @@ impl Worker<'_> {
     /// Takes the current turn over from any earlier worker. Gives it if the handler is to run.
     async fn start(&mut self) -> Outcome<Option<Turn>> {
         let (topic, name, token) = (&self.server.topic, &self.loan.name, self.token());
-        let mut races = 0;
+        let (mut races, mut foreign_epoch) = (0, 0);
         loop {
             let transcript = &self.conversation.transcript;
-            if transcript.current().is_none_or(|turn| turn.delay(topic.io.moment()) > 0)
-                || transcript.summary.epoch > token
-            {
+            if transcript.current().is_none_or(|turn| turn.delay(topic.io.moment()) > 0) {
                 return Ok(None);
+            }
+            let epoch = transcript.summary.epoch;
+            if epoch > token && epoch != foreign_epoch {
+                // That is a later worker's, or else the records are a copy from a shard with higher tokens. The
+                // broker refuses this record in the first case, so no later worker's output is closed.
+                self.record(Object::of_type("wake"), Append::default()).await?;
+                foreign_epoch = epoch;
+                continue;
             }
             self.commit().await?;
             if let Some(epoch) = self.conversation.transcript.output {
@@ -248,6 +254,9 @@ impl Worker<'_> {
             }
             let position = self.conversation.transcript.position;
             let Some(turn) = self.conversation.transcript.current().cloned() else { return Ok(None) };
+            if let Some(record) = self.conversation.duplicate_record(&turn).await? {
+                return self.record(record, Append::default()).await.map(|()| None);
+            }
             // Workers never commit an unfinished turn's message, so somebody has skipped this one.
             let halt = turn.halt.or((turn.seq <= self.loan.held.committed.seq).then_some(Status::Failed));
             let record = match halt {

@@ -70,6 +70,8 @@ pub struct Summary {
     /// How many turns there have been, and the size of their messages and finished answers. Both include trimmed turns.
     pub count: u64,
     pub size: u64,
+    /// How many of those turns have been dropped as duplicates.
+    pub duplicates: u64,
     pub last_id: Option<String>,
     /// The time of the latest message. It is 0 in the checkpoints of a6452b6b.
     pub last_time: u64,
@@ -185,11 +187,9 @@ impl Checkpoint {
         shrunk.shrink_to(bytes);
         if shrunk.to_record("trim").bytes() > bytes {
             let size = self.queued_size();
-            let turns = self.turns.split_off(self.turns.len().min(1));
             let carried = self.carried.split_off(self.carried.len().min(1));
             self.overflow = Some(Overflow { seqs: Vec::new(), size: size - self.queued_size() });
-            add_queue_records(&mut records, "turns", &turns, bytes);
-            add_queue_records(&mut records, "carried", &carried, bytes);
+            add_queue_records(&mut records, &carried, bytes);
         }
         records
     }
@@ -231,11 +231,11 @@ impl Checkpoint {
     }
 }
 
-fn add_queue_records(records: &mut Vec<Object>, field: &str, turns: &[impl Serialize], bytes: usize) {
-    let record = Object::of_type("queue").with(field, turns);
+fn add_queue_records(records: &mut Vec<Object>, turns: &[Envelope], bytes: usize) {
+    let record = Object::of_type("queue").with("carried", turns);
     if record.bytes() > bytes && turns.len() > 1 {
         for half in turns.chunks(turns.len().div_ceil(2)) {
-            add_queue_records(records, field, half, bytes);
+            add_queue_records(records, half, bytes);
         }
     } else if !turns.is_empty() {
         records.push(record);

@@ -77,6 +77,11 @@ impl Transcript {
         self.summary.trim.map_or(1, |trim| trim.first)
     }
 
+    /// Changes whenever turns are removed, which no event but a snapshot can show.
+    pub fn removals(&self) -> (u64, u64) {
+        (self.first(), self.summary.duplicates)
+    }
+
     /// No turn whose message was before this record is left.
     pub fn oldest(&self) -> u64 {
         self.summary.trim.map_or(1, Trim::oldest)
@@ -220,6 +225,7 @@ impl Transcript {
                 turn.take_usage(record);
             }
             "reply" => changed.push(self.reply(current?, record, time)?),
+            "duplicate" => self.drop_duplicate(current?, record.get("previous"))?,
             "shared" => self.turn_mut(current?).note_company(record.get("failures")?, true),
             "title" => self.summary.title_seq = self.position.seq,
             "ids" if record.get("life") == Some(self.position.life) => {
@@ -253,6 +259,25 @@ impl Transcript {
         }
         changed.push(turn.seq);
         self.insert(turn);
+        Some(())
+    }
+
+    /// Removes a turn whose id an archived one has, as if its message had been ignored. `previous` is the turn before it.
+    fn drop_duplicate(&mut self, seq: u64, previous: Option<String>) -> Option<()> {
+        (self.turns[&seq].attempt == 0).then_some(())?;
+        let turn = self.turns.remove(&seq)?;
+        self.unfinished.remove(&seq);
+        self.unfinished_ids.remove(&turn.id);
+        let summary = &mut self.summary;
+        (summary.duplicates, summary.size) =
+            (summary.duplicates.saturating_add(1), summary.size.saturating_sub(turn.size));
+        match self.turns.range_mut(seq..).next() {
+            Some((_, next)) if next.parent.as_ref() == Some(&turn.id) => {
+                Arc::make_mut(next).parent = previous
+            }
+            Some(_) => {}
+            None => summary.last_id = previous,
+        }
         Some(())
     }
 

@@ -98,6 +98,7 @@ fn next_record(transcript: &Transcript, kind: u8, number: u64) -> String {
             json!({"type": "end", "id": id, "status": if number < 30 { "postponed" } else { "completed" }, "text": "!"})
         }
         15 => json!({"type": "stop", "id": null, "unstopped": true, "key": number.to_string()}),
+        16 if number < 100 => json!({"type": "duplicate", "id": id, "previous": "earlier"}),
         16 => json!({"type": "stop", "id": count.saturating_sub(number % 3).to_string()}),
         17 => json!({"type": "skip", "seq": transcript.position.seq.saturating_sub(number % 4)}),
         _ => return transcript.checkpoint().map_or("[".into(), |it| it.to_record("checkpoint").finish()),
@@ -137,13 +138,18 @@ proptest! {
         }
         let (mut cuts, mut past) = (Cuts::new(cutoff), Transcript::new(1));
         _ = records.iter().all(|record| cuts.take(&mut past, record));
+        let is_old = |turn: &&Arc<Turn>| turn.ended_at.is_some_and(|time| time <= cutoff);
+        let (old, taken) = (whole.turns.values().take_while(is_old).count(), cuts.best().map_or(0, |cut| cut.turns));
+        // A duplicate holds up the turns behind it until it is dropped.
+        prop_assert!(cuts.falls_short() == (taken < old) || whole.summary.duplicates > 0);
         let Some(cut) = cuts.best() else { return Ok(()) };
         let (mut past, before) = (Transcript::new(1), whole.turns.len());
         records[..cut.through as usize].iter().for_each(|record| drop(past.apply(record)));
-        records.push(add(&mut whole, cut.state(&past).unwrap().to_record("trim").finish()));
+        records.push(add(&mut whole, past.cut().to_record("trim").finish()));
         let mut late = Transcript::restore(Checkpoint::find_in(records.last().unwrap()).unwrap());
         records.iter().for_each(|record| drop(late.apply(record)));
         prop_assert_eq!((&late.summary, &late.turns), (&whole.summary, &whole.turns));
+        prop_assert_eq!(late.first(), cut.through + 1);
         prop_assert!(late.is_whole() && cut.through <= cutoff && late.turns.len() == before - cut.turns);
     }
 

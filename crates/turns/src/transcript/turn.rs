@@ -76,6 +76,8 @@ pub struct Turn {
     pub content: Json,
     /// Whether its first `start` has a copy of the content, so that it can do without its message.
     pub is_repeated: bool,
+    /// Whether its sender has looked its id up among those of all earlier turns.
+    pub is_checked: bool,
     pub headers: BTreeMap<String, String>,
     /// What its message has added to the conversation's size.
     pub size: u64,
@@ -134,7 +136,8 @@ impl Turn {
             size: size_of_message(&content, message.body.len() + header_bytes),
             created_at: message.time,
         };
-        Some(Turn { content, headers: headers.collect(), ..Turn::without_content(envelope) })
+        let is_checked = record.is_true("checked");
+        Some(Turn { content, is_checked, headers: headers.collect(), ..Turn::without_content(envelope) })
     }
 
     pub(super) fn envelope(&self) -> Envelope {
@@ -150,6 +153,7 @@ impl Turn {
             size,
             content: Json::null(),
             is_repeated: false,
+            is_checked: false,
             headers: BTreeMap::new(),
             status: Status::Queued,
             halt: None,

@@ -11,7 +11,7 @@ import weakref
 from collections.abc import AsyncGenerator, Mapping
 from datetime import timedelta
 from types import EllipsisType
-from typing import TYPE_CHECKING, Any, Literal
+from typing import TYPE_CHECKING, Any, Literal, TypeVar
 
 from .. import _limits as limits
 from .. import _records as records
@@ -27,6 +27,7 @@ from ._states import Event, History, Listed, Shared, TurnState, with_parts
 if TYPE_CHECKING:
     from ._access import Access
 
+_T = TypeVar("_T")
 WhenBusy = Literal["queue", "interrupt", "reject"]
 
 DEFAULT_TOPIC = "turns"
@@ -43,7 +44,7 @@ CLEANUP_SECONDS = 1.0
 
 
 class Busy(Exception):
-    """The message was rejected and not stored, because the conversation has an unfinished turn."""
+    """An unfinished turn is in the way: a message was rejected and not stored, or a trim left old turns."""
 
 
 class NotWaiting(Exception):
@@ -197,10 +198,13 @@ class Turns:
         return int(await self._link.ask("reindex", prefix=prefix))
 
     async def trim(self, conversation: str, older_than: limits.Duration) -> int:
-        """Removes the oldest turns as far as they ended so long ago, and counts them. It needs `admin`."""
-        return int(
-            await self._link.ask("trim", conversation=conversation, older_than=limits.millis(older_than))
-        )
+        """Removes the oldest turns as far as they ended so long ago, and counts them. It needs `admin`.
+
+        Raises:
+            Busy: Old turns are left, since a turn that was queued behind them must stay. Trim again later.
+        """
+        trimming = self._link.ask("trim", conversation=conversation, older_than=limits.millis(older_than))
+        return int(await _raising(Busy, trimming))
 
     async def delete(self, conversation: str) -> None:
         """Deletes a conversation, if it exists, with all its answers. It needs `admin` on both topics."""
@@ -278,8 +282,8 @@ class Turns:
                 await asyncio.wait([attempt.task for attempt in attempts], timeout=CLEANUP_SECONDS)
 
 
-async def _raising(conflict: type[Exception], call: asyncio.Future[None]) -> None:
+async def _raising(conflict: type[Exception], call: asyncio.Future[_T]) -> _T:
     try:
-        await call
+        return await call
     except Refused as error:
         raise conflict(error.message) if error.code == Code.NOT_AVAILABLE else error from None
