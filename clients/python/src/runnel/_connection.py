@@ -17,7 +17,7 @@ from typing import TYPE_CHECKING, cast
 from . import _records as records
 from ._addresses import race
 from ._errors import Refused
-from ._spawning import DaemonThread, reporting_to_loop
+from ._spawning import DaemonThread, reporting_to_loop, unpatched
 from ._tls import Tls, explain
 from .wire.codes import Code
 
@@ -90,7 +90,8 @@ class Dialer:
 
     def _resolve(self, host: str) -> list[str]:
         began = time.monotonic()
-        found = socket.getaddrinfo(host, None, type=socket.SOCK_STREAM)
+        # gevent's own lookup would give this thread a hub, and a pool of further threads.
+        found = unpatched(socket, "getaddrinfo")(host, None, type=socket.SOCK_STREAM)
         addresses = list(dict.fromkeys(str(address[0]) for *_, address in found))
         if time.monotonic() - began >= SLOW_LOOKUP:
             self._kept[host] = (addresses, time.monotonic() + ANSWER_LIFETIME)

@@ -7,15 +7,19 @@ with the application's greenlets, because gevent's sockets work only on the thre
 from __future__ import annotations
 
 import _queue  # gevent replaces `queue.SimpleQueue` with one that real threads cannot share.
+import _thread
 import asyncio
 import atexit
 import contextlib
+import os
 import queue
 import sys
 import threading
+import time
 import weakref
 from collections import deque
 from collections.abc import Callable, Iterator
+from types import ModuleType
 from typing import Any
 
 _senders: weakref.WeakKeyDictionary[Any, Callable[[Callable[[], object]], None]] = weakref.WeakKeyDictionary()
@@ -25,6 +29,13 @@ def patching_gevent() -> Any:
     """The module `gevent`, if it has patched this process's threads."""
     monkey = sys.modules.get("gevent.monkey")
     return sys.modules["gevent"] if monkey and monkey.is_module_patched("threading") else None
+
+
+def unpatched(module: ModuleType, name: str) -> Any:
+    """What a module of the standard library had under a name before gevent replaced it."""
+    if patching_gevent():
+        return sys.modules["gevent.monkey"].get_original(module.__name__, name)
+    return getattr(module, name)
 
 
 def sender_to_hub(gevent: Any) -> Callable[[Callable[[], object]], None]:
@@ -60,7 +71,7 @@ class DaemonThread:
     def __init__(self, name: str) -> None:
         self._work: _queue.SimpleQueue[Callable[[], None] | None] = _queue.SimpleQueue()
         if patching_gevent():
-            sys.modules["gevent.monkey"].get_original("_thread", "start_new_thread")(_run_all, (self._work,))
+            unpatched(_thread, "start_new_thread")(_run_all, (self._work,))
         else:
             threading.Thread(target=_run_all, args=(self._work,), name=name, daemon=True).start()
         weakref.finalize(self, self._work.put, None).atexit = False
@@ -69,36 +80,53 @@ class DaemonThread:
         self._work.put(function)
 
 
+class _Mark:
+    """Lives as long as the real thread that made it, which lets go of its local values last."""
+
+    def __init__(self) -> None:
+        _real_local.mark = self
+
+
+_real_local = unpatched(_thread, "_local")()
+# The threads that are destroying their hubs. An exit would end them in a greenlet, and may crash.
+_ending: set[weakref.ref[_Mark]] = set()
+os.register_at_fork(after_in_child=_ending.clear)
+
+
 def _run_all(work: _queue.SimpleQueue[Callable[[], None] | None]) -> None:
     while run := work.get():
         run()
         del run
-    if gevent := patching_gevent():
-        # Nothing else closes the files of a thread's hub.
-        gevent.get_hub().destroy(destroy_loop=True)
+    if patching_gevent():
+        _destroy_hub(weakref.ref(_Mark(), _ending.discard))
 
 
-class _ThreadOfGevent:
-    """A real thread from a pool of its own, which keeps the caller's hub from taking itself for idle."""
+def _destroy_hub(mark: weakref.ref[_Mark]) -> None:
+    """Ends a real thread's use of gevent. Nothing else closes the files of its hub."""
+    _ending.add(mark)
+    if _has_exited:
+        # It is too late to end safely, and a daemon may wait for ever.
+        _ending.discard(mark)
+        _queue.SimpleQueue().get()
+    if (hub := sys.modules["gevent._hub_local"].get_hub_if_exists()) is not None:
+        hub.destroy(True)
+
+
+class _ThreadUnderGevent:
+    """A real thread that any greenlet of any thread can join, once `run` has been seen to begin."""
 
     def __init__(self, run: Callable[[], None]) -> None:
-        from gevent.threadpool import ThreadPool
-
-        self._local = sys.modules["gevent.monkey"].get_original("_thread", "_local")()
-        self._pool = ThreadPool(1)
-        self._result = self._pool.spawn(self._run, run)
+        unpatched(_thread, "start_new_thread")(self._run, (run,))
 
     def _run(self, run: Callable[[], None]) -> None:
-        # A thread's local values are the last thing that it lets go of.
-        self._local.mark = set()
-        self._mark = weakref.ref(self._local.mark)
-        run()
+        self._mark = weakref.ref(_Mark(), _ending.discard)
+        try:
+            run()
+        finally:
+            _destroy_hub(self._mark)
 
     def join(self) -> None:
-        self._result.wait()
-        self._pool.kill()
-        # The thread is still in a greenlet. An interpreter that exits would end it there, and may crash.
-        while self._mark() is not None:
+        while self._mark() is not None and not _has_exited:
             sys.modules["gevent"].sleep(0.001)
 
 
@@ -110,7 +138,7 @@ def queue_from_loop_thread() -> queue.Queue[Any] | _queue.SimpleQueue[Any]:
 def start_loop_thread(run: Callable[[], None]) -> Callable[[], object]:
     """Runs a function on a real daemon thread. Returns a function that joins it."""
     if patching_gevent():
-        return _ThreadOfGevent(run).join
+        return _ThreadUnderGevent(run).join
     thread = threading.Thread(target=run, name="runnel-client", daemon=True)
     thread.start()
     return thread.join
@@ -176,18 +204,21 @@ class _HandlerThreads:
         self.close()
 
 
-_is_exiting = False
+_is_exiting = _has_exited = False
 _handler_threads: weakref.WeakKeyDictionary[threading.Thread, _HandlerThreads] = weakref.WeakKeyDictionary()
 
 
 @atexit.register
-def _wait_for_handlers() -> None:
-    global _is_exiting
+def _wait_for_threads() -> None:
+    global _is_exiting, _has_exited
     _is_exiting = True
     for reference in _handler_threads.keyrefs():
         if thread := reference():
             _handler_threads[thread].close()
             thread.join()
+    _has_exited = True
+    while _ending:
+        unpatched(time, "sleep")(0.001)
 
 
 @contextlib.contextmanager
