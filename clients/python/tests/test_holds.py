@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import asyncio
 import time
+from collections.abc import Callable, Coroutine
 
 import pytest
 from stage import SHARD, TOKEN, Node, Stage, at, error, failure
@@ -460,3 +461,23 @@ async def test_a_fail_names_the_round_that_the_application_is_in(stage: Stage) -
         stage.a.answer(await stage.a.call("reattach"), held=pb.Held(token=TOKEN, round=known + 1))
         await failed
         await hold.next_event()
+
+
+@pytest.mark.parametrize("wait", [runnel.Hold.next, runnel.Hold.next_event, runnel.Hold.__anext__])
+async def test_a_commit_does_not_pass_over_what_a_forgotten_wait_has_taken(
+    stage: Stage, wait: Callable[[runnel.Hold], Coroutine[None, None, runnel.Message]]
+) -> None:
+    _, hold = await stage.holding()
+    forgotten = asyncio.create_task(wait(hold))
+    stage.a.deliver(1, 2, 3)
+    await asyncio.wait([forgotten])
+    # This task has got the second message, so it need not read that.
+    await hold.next()
+    last = await hold.next()
+    for call in (hold.commit(last), hold.suspend(1, commit=last)):
+        with pytest.raises(Refused, match="pass over"):
+            await call
+    assert forgotten.result().position.seq == 1 and type(forgotten.result()) is runnel.Message
+    committed = hold.commit(last)
+    stage.a.answer(await stage.a.call("commit"), done=pb.Empty())
+    await committed

@@ -66,8 +66,8 @@ GEVENT_OTHER_THREAD_SCRIPT = """
 import gevent.monkey; gevent.monkey.patch_all()
 import gevent, runnel.blocking
 
-client = runnel.blocking.Client(timeout=60)
-gevent.get_hub().threadpool.apply(client.close)
+for _ in range(10):
+    gevent.get_hub().threadpool.apply(runnel.blocking.Client(timeout=60).close)
 """
 
 GEVENT_CLOSE_SCRIPT = """
@@ -84,6 +84,36 @@ with runnel.blocking.Client(timeout=60) as client:
     pass
 print("closed")
 client.close()
+"""
+
+GEVENT_EXIT_SCRIPT = """
+import gevent.monkey; gevent.monkey.patch_all()
+import gc, os, socket, gevent, gevent.hub, runnel.blocking
+
+def destroy_slowly(hub, *args, destroy=gevent.hub.Hub.destroy, **options):
+    if hub in of_tokens:
+        of_tokens.clear()
+        gevent.sleep(1)
+        print("ended")
+    destroy(hub, *args, **options)
+
+def token():
+    of_tokens.add(gevent.get_hub())
+    return ""
+
+def look_up(*args, cooperative=socket.getaddrinfo, **options):
+    lookups.extend(set(args) & {"localhost"})
+    return cooperative(*args, **options)
+
+of_tokens, lookups = set(), []
+gevent.hub.Hub.destroy, socket.getaddrinfo = destroy_slowly, look_up
+servers = os.environ["RUNNEL_SERVERS"].replace("127.0.0.1", "localhost")
+with runnel.blocking.Client(servers, token=token, timeout=60) as client:
+    print(len(lookups), "lookups by gevent")
+del client
+while of_tokens:
+    gc.collect()
+    gevent.sleep(0.01)
 """
 
 GEVENT_TIMEOUT_SCRIPT = """
@@ -448,11 +478,31 @@ def test_a_closed_client_leaves_no_thread_in_a_greenlet(cluster: Cluster) -> Non
     assert (ran.returncode, ran.stdout) == (0, "ended\nclosed\n"), ran.stderr
 
 
-@pytest.mark.xfail(reason="This bug is among the known issues. It depends on a race.")
+def test_an_exit_under_gevent_waits_for_the_hubs_of_tokens_and_makes_none_for_lookups(
+    cluster: Cluster,
+) -> None:
+    command = [sys.executable, "-c", GEVENT_EXIT_SCRIPT]
+    ran = subprocess.run(command, env=cluster.environment(), capture_output=True, text=True, timeout=PATIENCE)
+    assert (ran.returncode, ran.stdout) == (0, "0 lookups by gevent\nended\n"), ran.stderr
+
+
 def test_another_real_thread_can_close_a_client_under_gevent(cluster: Cluster) -> None:
     command = [sys.executable, "-c", GEVENT_OTHER_THREAD_SCRIPT]
     ran = subprocess.run(command, env=cluster.environment(), capture_output=True, text=True, timeout=PATIENCE)
     assert ran.returncode == 0, ran.stderr
+
+
+def test_a_commit_does_not_pass_over_what_a_forgotten_thread_has_taken(shared: blocking.Client) -> None:
+    shared.append("forgotten", ["1", "2", "3"])
+    with shared.attach("forgotten") as hold:
+        thread = threading.Thread(target=hold.next)
+        thread.start()
+        thread.join()
+        with pytest.raises(runnel.Refused, match="pass over"):
+            hold.commit(hold.next())
+        hold.suspend(0)
+        assert [hold.next().text, hold.next().text] == ["1", "2"]
+        hold.commit(hold.next())
 
 
 def test_a_bad_argument_always_raises_under_gevent() -> None:

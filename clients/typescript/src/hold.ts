@@ -2,9 +2,10 @@
 
 import type { CallOptions } from "./calls.js";
 import { EndOfChannel, type HoldLost, ignore } from "./errors.js";
-import type { Holding } from "./holding.js";
+import type { Holding, Taker } from "./holding.js";
 import * as limits from "./limits.js";
 import { Messages } from "./messages.js";
+import { Taking } from "./receipts.js";
 import { Finished, type Held, Message, type Paused, type Position, pausedFrom, textFrom } from "./values.js";
 
 export interface FailOptions extends CallOptions {
@@ -82,27 +83,38 @@ export class Hold implements AsyncIterable<Message>, AsyncDisposable {
 
   /**
    * The next message. Throws `HoldLost` if the hold is over, and `EndOfChannel` once after a closed channel's
-   * last message. To stop waiting use `signal`: the loser of a `Promise.race` would still take a message.
+   * last message. To stop waiting use `signal`. The loser of a `Promise.race` still takes a message, and a commit
+   * that would pass over that is refused.
    */
   next(options: WaitOptions = limits.NO_OPTIONS): Promise<Message> {
-    return new Promise((resolve, fail) => {
-      limits.checkOptions(options, ["signal"]);
-      const offer = (event: Message | Held | Finished) => {
-        if (event instanceof Message) resolve(event);
-        else if (event instanceof Finished) fail(new EndOfChannel());
-        else return false;
-        return true;
-      };
-      this.holding.enlist({ offer, fail }, options.signal);
+    return this.#take(options, (event, resolve, fail) => {
+      if (event instanceof Message) resolve(event);
+      else if (event instanceof Finished) fail(new EndOfChannel());
+      else return false;
+      return true;
     });
   }
 
   /** Like `next`, but gives `Finished` at the end, and a `Held` when messages have been handed back. */
   nextEvent(options: WaitOptions = limits.NO_OPTIONS): Promise<Message | Held | Finished> {
-    return new Promise((resolve, fail) => {
+    return this.#take(options, (event, resolve) => (resolve(event), true));
+  }
+
+  /** `settle` returns whether the event ends the wait. */
+  #take<T>(
+    options: WaitOptions,
+    settle: (event: Message | Held | Finished, resolve: (value: T) => void, fail: Taker["fail"]) => boolean,
+  ): Promise<T> {
+    const taking = new Taking<T>((resolve, fail) => {
       limits.checkOptions(options, ["signal"]);
-      this.holding.enlist({ offer: (event) => (resolve(event), true), fail }, options.signal);
+      const offer: Taker["offer"] = (event) => {
+        const hasEnded = settle(event, resolve, fail);
+        if (event instanceof Message) this.holding.receipts.watch(event, taking.receipt);
+        return hasEnded;
+      };
+      this.holding.enlist({ offer, fail }, options.signal);
     });
+    return taking;
   }
 
   /** The messages, until the channel ends or the hold is let go of. Leaving the loop keeps the hold. */

@@ -10,6 +10,7 @@ import { type AnswerTo, Call, type CallOptions } from "./calls.js";
 import type { Engine } from "./engine.js";
 import { HoldLost, Refused, ignore } from "./errors.js";
 import * as limits from "./limits.js";
+import { Receipts } from "./receipts.js";
 import {
   Finished,
   type Held,
@@ -65,6 +66,7 @@ export class Holding {
   givenUpAfter: Position | undefined;
   /** The end of a closed channel once the application has taken it, until it takes more. */
   finished: Position | undefined;
+  readonly receipts = new Receipts();
   readonly #engine: Engine;
   readonly #id: number;
   readonly #isLoan: boolean;
@@ -100,6 +102,7 @@ export class Holding {
   /** Throws if it is refused on the spot. */
   commit({ life, seq }: Position, options: CallOptions): Promise<void> {
     this.#check(true);
+    this.receipts.checkCommit({ life, seq });
     const { commands } = this.#engine;
     const promise = this.#engine.call(
       (call, madeAt, timeout) => commands.commitLazily(call, madeAt, timeout, this.#id, life, seq),
@@ -123,6 +126,8 @@ export class Holding {
     options: CallOptions,
   ): Promise<T> {
     this.#check(kind.$case === "suspend" && !!kind.value.commit);
+    if (kind.$case === "suspend" && kind.value.commit)
+      this.receipts.checkCommit(positionFrom(kind.value.commit));
     const [engine, request] = [this.#engine, new Call(limits.NO_SUBJECT, kind).encode()];
     const answer = engine.call(
       (call, madeAt, timeout) => engine.commands.callHold(call, madeAt, timeout, this.#id, request),

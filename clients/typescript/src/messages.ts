@@ -3,9 +3,27 @@
 import { ignore } from "./errors.js";
 import type { Holding, Taker } from "./holding.js";
 import { checkOptions } from "./limits.js";
+import type { Receipt, Receipts } from "./receipts.js";
 import { Finished, type Held, Message } from "./values.js";
 
 type Result = IteratorResult<Message, void>;
+
+/** A result that notes when its message is taken out. `for await` always does that, and a race's loser never. */
+class Item {
+  readonly done = false;
+  readonly #message: Message;
+  readonly #receipt: Receipt = { isPassedOn: true, isRead: false };
+
+  constructor(message: Message, receipts: Receipts) {
+    this.#message = message;
+    receipts.give(message, this.#receipt);
+  }
+
+  get value(): Message {
+    this.#receipt.isRead = true;
+    return this.#message;
+  }
+}
 
 export class Messages implements AsyncGenerator<Message, void>, Taker {
   readonly #holding: Holding;
@@ -46,7 +64,7 @@ export class Messages implements AsyncGenerator<Message, void>, Taker {
   }
 
   offer(event: Message | Held | Finished): boolean {
-    if (event instanceof Message) this.#answer({ done: false, value: event });
+    if (event instanceof Message) this.#answer(new Item(event, this.#holding.receipts));
     else if (event instanceof Finished) this.#answer({ done: true, value: undefined });
     return !this.#current;
   }

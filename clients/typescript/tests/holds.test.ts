@@ -5,8 +5,10 @@ import { once } from "node:events";
 import { Socket } from "node:net";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
+import { inspect } from "node:util";
 
-import { Client, type Held, type Loan, Position } from "../dist/index.js";
+import { ignore } from "../dist/errors.js";
+import { Client, type Held, type Hold, type Loan, Position } from "../dist/index.js";
 import { Topic } from "../dist/wire/cluster.js";
 import type * as wire from "../dist/wire/runnel.js";
 import { until } from "./cluster.js";
@@ -397,4 +399,42 @@ test("a fail names the round that the application is in", async () => {
     await rejects(failed);
     await hold.nextEvent();
   }
+});
+
+test("a commit does not pass over the message that a race's loser has taken", async () => {
+  const waits = [
+    (hold: Hold) => hold.next(),
+    (hold: Hold) => hold.nextEvent(),
+    (hold: Hold) => hold.messages().next(),
+    async (hold: Hold) => await hold.next(),
+  ];
+  for (const wait of waits) {
+    using s = await stage();
+    const hold = await s.hold(2);
+    const loser = wait(hold);
+    await Promise.race([loser, "a timeout"]);
+    await sleep(10);
+    const second = await hold.next();
+    equal(second.text, "2");
+    await rejects(hold.commit(second), { code: "BAD_REQUEST" });
+    await rejects(hold.suspend(1, { commit: second }), { code: "BAD_REQUEST" });
+  }
+});
+
+test("a commit covers messages that were read, plainly awaited, or raced for again", async () => {
+  using s = await stage();
+  const hold = await s.hold(6);
+  const late = hold.next();
+  await Promise.race([late, "a timeout"]);
+  const batch = await Promise.all([late, hold.next()]);
+  await sleep(1);
+  ok(inspect(batch[0]).includes("round: 1"));
+  deepEqual(structuredClone(batch[1]).round, 1);
+  await hold.next();
+  await sleep(1);
+  await hold.next();
+  for await (const _ of hold) break;
+  await sleep(1);
+  hold.commit(await hold.next()).then(ignore, ignore);
+  deepEqual((await s.one.call("commit")).kind.value, at(6));
 });

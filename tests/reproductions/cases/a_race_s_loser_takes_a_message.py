@@ -1,4 +1,4 @@
-"""A TypeScript holder gives up a wait with `Promise.race`. The loser takes the next message, and a later commit passes over it.
+"""A TypeScript holder gives up a wait with `Promise.race`. The loser takes the next message, which no commit may pass over.
 
 CONTROL=1 gives up with a signal, as clients/typescript/README.md says to.
 """
@@ -18,11 +18,13 @@ if (process.env.CONTROL) await hold.next({ signal: AbortSignal.timeout(100) }).c
 else await Promise.race([hold.next(), new Promise((resolve) => setTimeout(resolve, 100))]);
 await client.append("chat", ["first", "second"]);
 const message = await hold.next();
-await hold.commit(message);
-console.log(message.text);
+console.log(await hold.commit(message).then(() => message.text, (error) => error.code));
 await client.close();
 """
 command = ["node", "--input-type=module", "-e", SCRIPT, str(CLIENT), Cluster(1, shards=1).servers]
 ran = subprocess.run(command, capture_output=True, text=True, timeout=120)
 require(ran.returncode == 0, f"The script failed: {ran.stderr[-300:]}")
-judge(ran.stdout == "first\n", f"The application's first message, which it committed, was {ran.stdout!r}.")
+judge(
+    ran.stdout in ("first\n", "BAD_REQUEST\n"),
+    f"The application's first message, which it committed, was {ran.stdout!r}.",
+)

@@ -14,6 +14,7 @@ from typing import TypeVar
 from . import _records as records
 from ._engine import CommitFuture, Engine
 from ._errors import Error, Refused
+from ._receipts import Receipts
 from ._values import Finished, Held, Message, Position, held_from, message_from, position_from
 from .wire import runnel_pb2 as pb
 from .wire.codes import Code
@@ -26,6 +27,7 @@ class Holding:
     __slots__ = (
         *("engine", "topic", "channel", "group", "held", "lost", "is_let_go", "is_leaving", "given_up_after"),
         *("finished", "_id", "_is_loan", "_round", "_messages", "_has_more", "_took", "waiters"),
+        "_receipts",
     )
 
     def __init__(
@@ -58,11 +60,13 @@ class Holding:
         # The core's answer to a `Take`, during that exchange.
         self._took: Event | None = None
         self.waiters: list[asyncio.Future[None]] = []
+        self._receipts = Receipts(engine.loop)
         engine.holds[id] = self
 
     def commit(self, life: int, seq: int, timeout: float | None) -> asyncio.Future[None]:
         """Raises `Refused` if it is refused on the spot."""
         self._check(commits=True)
+        self._receipts.check_commit(life, seq)
         future = CommitFuture(loop=self.engine.loop)
         future.holding = self
         return self.engine.call(future, None, timeout, records.commit_lazily, self._id, life, seq)
@@ -78,6 +82,8 @@ class Holding:
         future: asyncio.Future[T] = engine.loop.create_future()
         try:
             self._check(commits=wire.suspend.HasField("commit"))
+            if wire.suspend.HasField("commit"):
+                self._receipts.check_commit(wire.suspend.commit.life, wire.suspend.commit.seq)
             engine.call(future, convert, timeout, records.call_hold, self._id, wire.SerializeToString())
         except Refused as error:
             return engine.refuse(error)
@@ -106,6 +112,7 @@ class Holding:
             return None
         message, self.finished = self._messages.pop(0), None
         self.engine.queue(records.taken(self._id))
+        self._receipts.give(message)
         return message
 
     def take(self) -> Event | None:
@@ -115,8 +122,10 @@ class Holding:
             self._has_more = False
             self.engine.exchange(records.take(self._id))
             event, self._took = self._took, None
-        if event is not None:
-            self.finished = event.end if isinstance(event, Finished) else None
+            if event is not None:
+                self.finished = event.end if isinstance(event, Finished) else None
+            if isinstance(event, Message):
+                self._receipts.give(event)
         return event
 
     def give_back(self, event: Event) -> None:

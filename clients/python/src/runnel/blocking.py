@@ -12,6 +12,7 @@ import contextlib
 import functools
 import inspect
 import sys
+import threading
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterator
 from typing import Any, Concatenate, Generic, ParamSpec, TypeVar, cast, overload
 
@@ -20,6 +21,7 @@ import runnel
 from ._engine import Engine
 from ._errors import EndOfChannel, Error, Refused, Unknown
 from ._paging import Paged
+from ._receipts import blocking_caller
 from ._spawning import (
     handler_threads,
     is_exiting,
@@ -54,6 +56,9 @@ class _Call(Errand[Any]):
         self._engine, self._call, self._undo = engine, call, undo
         self._task: asyncio.Task[Any] | None = None
         self._is_abandoned = False
+        # Python 3.10 can raise a signal's exception between a call's return and the assignment of its result.
+        # There, a thread that has been given a message has not always got it.
+        self._caller = threading.get_ident() if sys.version_info >= (3, 11) else object()
 
     def run(self) -> Any:
         """Makes the call from the application's thread, and waits for its result.
@@ -111,6 +116,7 @@ class _Call(Errand[Any]):
             self.end(task.result)
 
     async def _await_result(self) -> Any:
+        blocking_caller.set(self._caller)
         result = self._call()
         return await result if inspect.isawaitable(result) else result
 
