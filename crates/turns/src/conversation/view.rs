@@ -1,5 +1,6 @@
 //! Turns as readers see them, with what no record says: that a conversation is parked or suspended.
 
+use std::borrow::Cow;
 use std::fmt;
 
 use runnel_proto::Position;
@@ -103,8 +104,19 @@ impl Conversation {
         self.show_without_content(turn).with_raw("content", &[turn.content.get()]).finish()
     }
 
+    /// An earlier release's `ag_ui` events are shown only if no turn up to theirs has a result that readers may not see.
+    /// That is known only if all of those turns are loaded.
+    fn visible_parts<'a>(&self, turn: &'a Turn) -> Cow<'a, [Part]> {
+        let (parts, turns) = (turn.answer.parts(), &self.transcript.turns);
+        let mut so_far = turns.range(..=turn.seq).flat_map(|(_, it)| it.answer.parts());
+        let may_leak = parts.iter().any(Part::is_unvetted)
+            && ((turns.len() as u64) < self.transcript.summary.count
+                || so_far.any(|part| part.result_step().is_some()));
+        if may_leak { parts.iter().map(Part::without_unvetted_event).collect() } else { parts.into() }
+    }
+
     pub(super) fn show_without_content(&self, turn: &Turn) -> Object {
-        let ((pause, is_skipped), parts) = (self.standing.of(turn), turn.answer.parts());
+        let ((pause, is_skipped), parts) = (self.standing.of(turn), &*self.visible_parts(turn));
         let shown = Object::default().with("id", &turn.id);
         let shown = match pause {
             _ if is_skipped => shown.with("status", Status::Failed),

@@ -351,7 +351,9 @@ impl Watcher {
             };
             self.write_event(match part.is_plain() {
                 true => event,
-                false => event.with("index", index).with_raw("part", &[&part.to_json()]),
+                false => {
+                    event.with("index", index).with_raw("part", &[&part.without_unvetted_event().to_json()])
+                }
             });
         }
         Ok(())

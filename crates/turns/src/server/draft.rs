@@ -201,7 +201,7 @@ impl Draft {
             let rule = format!("a handler must yield strings, or objects with a `type` that are nested {MAX_DEPTH} deep at most");
             refused(Code::BadRequest, rule)
         })?;
-        let part = if part.result_step().is_some() { part.with_result(&Json::null()) } else { part };
+        let part = if part.result_step().is_some() { part.with_result(&Json::null()) } else { part }.vetted();
         check_size("a part without its `text`", part.least_bytes(), piece_bytes(self.max_record_bytes))?;
         self.begin();
         let before = self.answer.mark();

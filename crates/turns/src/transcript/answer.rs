@@ -14,6 +14,9 @@ const ESCAPE_BYTES: usize = 6;
 
 /// A part's field that names the step which has its `result`. Readers are shown no step, and so not that result.
 const RESULT_STEP: &str = "result_step";
+/// In a record, a part of the type `ag_ui` ends with this field. Earlier releases wrote none, and their adapter stored
+/// an agent's events whole, with any results of tools that were in them.
+const VETTED: &str = r#","vetted":true}"#;
 
 /// A JSON object with a `type`. Two neighbours are one part if both have a `text`, and their other fields are the same.
 #[derive(Clone, Debug, PartialEq)]
@@ -24,6 +27,8 @@ pub struct Part {
     text: Option<String>,
     /// Whether its type is `text`.
     is_text: bool,
+    /// If its type is `ag_ui`, whether it was written with [`VETTED`].
+    is_vetted: Option<bool>,
 }
 
 fn unquoted(json: &str) -> Option<&str> {
@@ -34,7 +39,12 @@ impl Part {
     /// Takes valid JSON. A string is short for a part of the type `text`.
     pub fn parse(json: &str) -> Option<Part> {
         if let Some(text) = unquoted(json) {
-            return Some(Part { head: PLAIN.into(), text: Some(text.into()), is_text: true });
+            return Some(Part {
+                head: PLAIN.into(),
+                text: Some(text.into()),
+                is_text: true,
+                is_vetted: None,
+            });
         }
         let mut fields: BTreeMap<String, Json> = serde_json::from_str(json).ok()?;
         let is_text = unquoted(fields.get("type")?.get())? == "text";
@@ -42,7 +52,23 @@ impl Part {
         if text.is_some() {
             fields.remove("text");
         }
-        (text.is_some() || !is_text).then(|| Part { head: encode(fields), text, is_text })
+        let is_vetted = (fields["type"].get() == r#""ag_ui""#).then(|| fields.remove("vetted").is_some());
+        (text.is_some() || !is_text).then(|| Part { head: encode(fields), text, is_text, is_vetted })
+    }
+
+    /// For a part that a handler has just yielded.
+    pub fn vetted(self) -> Part {
+        Part { is_vetted: self.is_vetted.map(|_| true), ..self }
+    }
+
+    pub fn is_unvetted(&self) -> bool {
+        self.is_vetted == Some(false)
+    }
+
+    /// The part for a reader who may not see every tool's result.
+    pub fn without_unvetted_event(&self) -> Part {
+        let empty = || Part::parse(r#"{"type":"ag_ui","event":null}"#);
+        self.is_unvetted().then(empty).flatten().unwrap_or_else(|| self.clone())
     }
 
     /// The parts of a record, which has either `text` or `parts`.
@@ -63,7 +89,7 @@ impl Part {
     pub fn with_result(&self, result: &Json) -> Part {
         let mut fields: BTreeMap<String, Json> = serde_json::from_str(&self.head).unwrap_or_default();
         fields.insert("result".into(), result.clone());
-        Part { head: encode(fields), text: self.text.clone(), is_text: self.is_text }
+        Part { head: encode(fields), text: self.text.clone(), ..*self }
     }
 
     pub fn is_plain(&self) -> bool {
@@ -77,7 +103,7 @@ impl Part {
 
     /// The room that it needs in a record, since only its text can be split.
     pub fn least_bytes(&self) -> usize {
-        self.head.len() + PART_OVERHEAD + ESCAPE_BYTES
+        self.head.len() + PART_OVERHEAD + ESCAPE_BYTES + self.is_vetted.map_or(0, |_| VETTED.len())
     }
 
     pub fn to_json(&self) -> String {
@@ -87,12 +113,17 @@ impl Part {
         }
     }
 
+    fn to_stored(&self) -> String {
+        let json = self.to_json();
+        if self.is_vetted == Some(true) { [&json[..json.len() - 1], VETTED].concat() } else { json }
+    }
+
     fn text_bytes(&self) -> usize {
         self.text.as_ref().map_or(0, String::len)
     }
 
     fn with_text(&self, text: &str) -> Part {
-        Part { head: self.head.clone(), text: Some(text.into()), is_text: self.is_text }
+        Part { head: self.head.clone(), text: Some(text.into()), ..*self }
     }
 }
 
@@ -201,7 +232,11 @@ fn whole_characters(text: &str, most: usize) -> usize {
 impl Object {
     /// Writes plain text as `text`, and anything else as `parts`.
     pub fn with_answer(self, parts: &[Part]) -> Object {
-        if parts.iter().all(Part::is_plain) { self.with_text_of(parts) } else { self.with_parts(parts) }
+        if parts.iter().all(Part::is_plain) {
+            self.with_text_of(parts)
+        } else {
+            self.with_each(parts, Part::to_stored)
+        }
     }
 
     pub fn with_text_of(self, parts: &[Part]) -> Object {
@@ -210,6 +245,10 @@ impl Object {
     }
 
     pub fn with_parts(self, parts: &[Part]) -> Object {
-        self.with_raw("parts", &["[", &parts.iter().map(Part::to_json).collect::<Vec<_>>().join(","), "]"])
+        self.with_each(parts, Part::to_json)
+    }
+
+    fn with_each(self, parts: &[Part], write: fn(&Part) -> String) -> Object {
+        self.with_raw("parts", &["[", &parts.iter().map(write).collect::<Vec<_>>().join(","), "]"])
     }
 }
