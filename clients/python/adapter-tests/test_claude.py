@@ -668,14 +668,15 @@ async def test_a_load_writes_the_batches_that_were_given_up_or_fails(
     assert await store.load(KEY) == messages
 
 
-async def test_a_kept_batch_fails_no_listing_and_begins_no_session_unasked(
+async def test_a_kept_batch_begins_no_session_unasked(
     client: runnel.Client, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     await give_up(store := empty_store(client), client, [message("1")])
     with monkeypatch.context() as patch:
         patch.setattr(client, "append", lambda *_, **__: pytest.fail("the session may have been deleted"))
         await store._try_failed_under("")
-        assert await store.list_sessions(KEY["project_key"]) == []
+        with pytest.raises(runnel.Refused):
+            await store.list_sessions(KEY["project_key"])
     assert await store.load(KEY) == [message("1")]
 
 
@@ -762,17 +763,26 @@ async def test_a_part_that_is_too_large_for_a_quota_is_split(
     assert await store.load(KEY) == entries
 
 
-async def test_a_session_that_was_deleted_before_it_was_stored_is_not_listed(client: runnel.Client) -> None:
-    store, other = (RunnelSessionStore(client, prefix="never stored") for _ in range(2))
-    await give_up(store, client, [message("1")])
-    await other.delete(KEY)
-    assert await store.list_sessions(KEY["project_key"]) == []
-
-
-@pytest.mark.xfail(strict=True, reason="the store cannot tell it from one that another server has deleted")
-async def test_a_session_whose_only_batch_was_given_up_is_listed(client: runnel.Client) -> None:
+@pytest.mark.parametrize(("settle", "listed"), [("load", 1), ("delete", 0)])
+async def test_a_listing_names_a_session_whose_only_batch_was_given_up(
+    settle: str, listed: int, client: runnel.Client
+) -> None:
     await give_up(store := empty_store(client), client, [message("1")])
-    assert len(await store.list_sessions(KEY["project_key"])) == 1
+    for listing in (store.list_sessions, store.list_session_summaries):
+        with pytest.raises(runnel.Refused, match=KEY["session_id"]):
+            await listing(KEY["project_key"])
+    assert await store.list_sessions("another project") == []
+    await getattr(store, settle)(KEY)
+    assert len(await store.list_sessions(KEY["project_key"])) == listed
+
+
+async def test_another_server_resumes_a_session_from_its_last_confirmed_batch(client: runnel.Client) -> None:
+    store, other = (RunnelSessionStore(client, prefix="elsewhere") for _ in range(2))
+    await store.append(KEY, [message("1")])
+    await give_up(store, client, [message("2", "1")])
+    assert await other.load(KEY) == [message("1")]
+    await other.append(KEY, [message("3", "1")])
+    assert await store.load(KEY) == await other.load(KEY) == [message("1"), message("3", "1")]
 
 
 async def test_a_kept_batch_lists_no_remnant_of_a_deleted_session(client: runnel.Client) -> None:

@@ -1,5 +1,7 @@
 """A Claude store reaches its quota of stored bytes. The application then lists its sessions, to delete the oldest.
 
+The listing may first name the session that the quota has kept out, which is then deleted.
+
 docs/operate/quotas.md: "At its quota of stored bytes a subject can still attach, read, commit, close and delete."
 """
 
@@ -42,6 +44,11 @@ async def main():
             require(False, "The quota was not reached.")
         except runnel.Refused as error:
             say(f"After {stored} sessions: {error}")
+        try:
+            await store.list_sessions(key["project_key"])
+        except runnel.Refused as error:
+            if key["session_id"] in str(error):
+                await store.delete(key)
         began = time.time()
         try:
             listed = await list_sessions_from_store(

@@ -135,10 +135,11 @@ async def main():
         set_quota(0)
         await asyncio.sleep(6)
         say("Before the run, the session has the messages", [await shown()])
-        say(
-            "It is listed:",
-            session in [it["session_id"] for it in await a.list_sessions(project_key_for_directory(home))],
-        )
+        try:
+            listed = [it["session_id"] for it in await a.list_sessions(project_key_for_directory(home))]
+            say("It is listed:", session in listed)
+        except runnel.Refused as error:
+            judge(session in str(error) and not await shown(), f"The listing is refused: {error}")
         await ask(a, 2, None, continue_conversation=True)
         after = await shown()
         judge(not after, f"After `continue_conversation`, the deleted session has the messages [{after}].")
