@@ -196,6 +196,9 @@ When you add an entry, add one line for it to the list where it belongs.
 - [1761](1761-conversations-of-any-length.md) Checkpoints, pages, trimming, and the list of a folder's conversations.
 - [1762](1762-steps-waits-and-tokens.md) Steps, waiting for a person, deploys, typed parts, and what a token costs.
 - [1940](1940-adapters-of-turns.md) The OpenAI Agents SDK is replayed from steps, and AG-UI has an adapter at each end.
+- [3500](3500-what-readers-see-of-an-agent-s-events.md) Readers see only the state and events of an AG-UI agent that the application names.
+- [3501](3501-each-answer-has-its-own-thread.md) Each answer of an AG-UI agent has its own thread, and a snapshot can correct it.
+- [3502](3502-adapters-that-refuse-to-guess.md) A run needs a name, a page's state is stored, and the Claude store names a session that it cannot list.
 - [1941](1941-turns-in-any-language.md) A command hosts turns for a handler that speaks lines of JSON over HTTP.
 - [1942](1942-watching-turns.md) Metrics and traces of turns, and how a backlog is found beside suspended channels.
 - [1943](1943-what-was-left-of-turns.md) Why a handler's history stays whole by default, and what simulating the effects of appends found.

@@ -11,7 +11,7 @@ from collections.abc import AsyncIterator
 from typing import Any
 
 import uvicorn
-from fastapi import FastAPI, Request
+from fastapi import FastAPI, HTTPException, Request
 from fastapi.responses import StreamingResponse
 
 Json = dict[str, Any]
@@ -47,11 +47,15 @@ class StandIn:
         self.script: list[list[Any]] = []
         self.requests: list[Json] = []
         self.open_responses = 0
+        # A request that has this text gets 400.
+        self.refused: str | None = None
         self.app = FastAPI()
         self.app.post("/{api:path}")(self._respond)
 
     async def _respond(self, api: str, request: Request) -> StreamingResponse:
         self.requests.append(await request.json())
+        if self.refused and self.refused in json.dumps(self.requests[-1]):
+            raise HTTPException(400)
         events = {"responses": _responses, "chat/completions": _completions}[api](self.script.pop(0))
 
         async def lines() -> AsyncIterator[str]:

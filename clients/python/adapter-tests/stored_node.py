@@ -89,9 +89,9 @@ def handler_for(model_url: str, calls: list[str]) -> Handler:
 
     def handle(turn: Turn) -> AsyncIterator[str | Part]:
         if turn.content == "openai":
-            return openai_agents.run(agent, turn, approval_timeout=CENTURY)
+            return openai_agents.run(agent, turn, name="default", approval_timeout=CENTURY)
         if turn.content == "ag-ui":
-            return ag_ui.run(speak_ag_ui, turn, approval_timeout=CENTURY)
+            return ag_ui.run(speak_ag_ui, turn, name="default", approval_timeout=CENTURY)
         return answer(turn)
 
     model = OpenAIChatCompletionsModel("stand-in", AsyncOpenAI(base_url=model_url, api_key="none"))

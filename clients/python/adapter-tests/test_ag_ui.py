@@ -184,7 +184,7 @@ async def test_a_long_run_is_merged_into_few_parts(turns: Turns) -> None:
         usage = [core.TokenUsage(output_tokens=100_000)]
         yield core.RunFinishedEvent(thread_id=input.thread_id, run_id=input.run_id, usage=usage)
 
-    async with answering(turns, partial(ag_ui.run, agent)):
+    async with answering(turns, partial(ag_ui.run, agent, name="a", show=["mood"])):
         await turns.send("c", "Go on")
         turn = await latest(turns, status="completed")
     assert turn["usage"]["output_tokens"] == 100_000
@@ -203,7 +203,7 @@ async def test_a_run_that_does_not_finish_fails_its_turn(turns: Turns, ending: l
         for event in [core.TextMessageChunkEvent(message_id="m", delta="Half"), *ending]:
             yield event
 
-    async with answering(turns, partial(ag_ui.run, agent)):
+    async with answering(turns, partial(ag_ui.run, agent, name="a")):
         await turns.send("c", "Hello")
         assert "secret" not in str(await latest(turns, status="failed", text="Half"))
 
@@ -245,12 +245,13 @@ async def test_a_large_run_is_stored_at_its_interrupt_and_not_repeated(turns: Tu
         asking = core.RunFinishedInterruptOutcome(interrupts=[core.Interrupt(id="1", reason="tool_call")])
         yield core.RunFinishedEvent(thread_id="c", run_id="r", outcome=None if input.resume else asking)
 
-    async with answering(turns, partial(ag_ui.run, agent)):
+    async with answering(turns, partial(ag_ui.run, agent, name="a", show_results=True)):
         id = await turns.send("c", "Edit it")
         await latest(turns, status="waiting")
         await turns.reply("c", id, True)
         turn = await latest(turns, status="completed")
-    assert [part["event"]["snapshot"] for part in turn["parts"]] == snapshots and runs == [False, True]
+    shown = [part["event"]["snapshot"] for part in turn["parts"] if part["type"] == "ag_ui"]
+    assert shown == snapshots and runs == [False, True]
 
 
 async def test_a_token_may_be_half_of_an_emoji(turns: Turns, page: FrontEnd) -> None:
@@ -278,7 +279,7 @@ async def test_a_reply_goes_to_the_one_of_two_agents_that_has_asked(turns: Turns
 
     async def answer(turn: Turn) -> AsyncIterator[Part]:
         for name in ("triage", "refunds"):
-            async for part in ag_ui.run(partial(agent, name), turn):
+            async for part in ag_ui.run(partial(agent, name), turn, name=name):
                 yield part
 
     async with answering(turns, answer):
@@ -288,8 +289,8 @@ async def test_a_reply_goes_to_the_one_of_two_agents_that_has_asked(turns: Turns
         await latest(turns, status="completed", text="triage False. refunds False. refunds True. ")
 
 
-@pytest.mark.parametrize("apart", ["a wait", "names", None])
-async def test_a_skipped_run_leaves_its_approval_to_no_other(apart: str | None, turns: Turns) -> None:
+@pytest.mark.parametrize("apart", ["a wait", "a step"])
+async def test_a_skipped_run_leaves_its_approval_to_no_other(apart: str, turns: Turns) -> None:
     async def agent(deed: str, input: core.RunAgentInput) -> AsyncIterator[core.BaseEvent]:
         done.extend((deed, entry.payload) for entry in input.resume or [])
         asking = core.RunFinishedInterruptOutcome(interrupts=[core.Interrupt(id="1", reason=deed)])
@@ -300,8 +301,7 @@ async def test_a_skipped_run_leaves_its_approval_to_no_other(apart: str | None, 
             if deed == "cancel" and apart == "a wait":
                 await turn.wait("next", {"reason": "go on"})
             if deed not in turn.steps:
-                options = {"name": deed} if apart == "names" else {}
-                async for part in ag_ui.run(partial(agent, deed), turn, **options):
+                async for part in ag_ui.run(partial(agent, deed), turn, name=deed):
                     yield part
                 await turn.step(deed, list)
 
@@ -314,8 +314,8 @@ async def test_a_skipped_run_leaves_its_approval_to_no_other(apart: str | None, 
                 break
             if wait := turn.get("wait"):
                 await turns.reply("c", "a", wait["prompt"]["reason"], name=wait["name"])
-    assert turn["status"] == ("completed" if apart else "failed")
-    assert done == [("look", "look"), ("cancel", "cancel")][: 2 if apart else 1]
+    assert turn["status"] == "completed"
+    assert done == [("look", "look"), ("cancel", "cancel")]
 
 
 RUN = {"threadId": "c", "runId": "r", "messages": [{"id": "a", "role": "user", "content": "hi"}]}
@@ -486,10 +486,10 @@ async def asking(deed: str, done: list[Any], input: core.RunAgentInput) -> Async
 async def test_a_run_that_was_left_keeps_its_approval_from_the_next(turns: Turns) -> None:
     async def answer(turn: Turn) -> AsyncIterator[Part]:
         if "state" not in turn.steps:
-            yield await anext(ag_ui.run(partial(asking, "look", done), turn))
+            yield await anext(ag_ui.run(partial(asking, "look", done), turn, name="look"))
             await turn.step("state", list)
         await turn.wait("next", {"reason": "go on"})
-        async for part in ag_ui.run(partial(asking, "cancel", done), turn):
+        async for part in ag_ui.run(partial(asking, "cancel", done), turn, name="cancel"):
             yield part
 
     done: list[Any] = []
@@ -498,19 +498,15 @@ async def test_a_run_that_was_left_keeps_its_approval_from_the_next(turns: Turns
     assert done == [("look", "look"), ("cancel", "cancel")]
 
 
-@pytest.mark.parametrize("has_names", [False, True])
-@pytest.mark.parametrize("failing_attempt", [1, 2])
-async def test_a_fallback_needs_a_name(
-    failing_attempt: int, has_names: bool, turns: Turns, caplog: pytest.LogCaptureFixture
-) -> None:
+async def test_a_fallback_s_approval_goes_to_no_other_run(turns: Turns) -> None:
     async def answer(turn: Turn) -> AsyncIterator[Part]:
         async def first(_: core.RunAgentInput) -> AsyncIterator[core.BaseEvent]:
-            if turn.attempt == failing_attempt:
+            if turn.attempt == 1:
                 raise OSError("the model is down")
             yield core.RunFinishedEvent(thread_id="c", run_id="r")
 
         async def run(name: str, agent: Any) -> list[Part]:
-            return [part async for part in ag_ui.run(agent, turn, name=name if has_names else None)]
+            return [part async for part in ag_ui.run(agent, turn, name=name)]
 
         try:
             await run("first", first)
@@ -520,30 +516,12 @@ async def test_a_fallback_needs_a_name(
             yield part
 
     done: list[Any] = []
-    # In the second attempt the first run is stored, and so cannot fail.
-    is_clear = has_names or failing_attempt == 2
     async with answering(turns, answer):
-        assert (await approve_all(turns))["status"] == ("completed" if is_clear else "failed")
-    assert done == ([("last", "last")] if is_clear else [])
-    assert is_clear or "give each a `name`" in caplog.text
+        assert (await approve_all(turns))["status"] == "completed"
+    assert done == [("last", "last")]
 
 
-async def test_a_named_run_s_wait_hides_no_skipped_run(turns: Turns) -> None:
-    async def answer(turn: Turn) -> AsyncIterator[Part]:
-        for deed, name in {"look": None, "check": "check", "cancel": None}.items():
-            if deed not in turn.steps:
-                async for part in ag_ui.run(partial(asking, deed, done), turn, name=name):
-                    yield part
-                await turn.step(deed, list)
-
-    done: list[Any] = []
-    async with answering(turns, answer):
-        assert (await approve_all(turns))["status"] == "failed"
-    assert done == [("look", "look"), ("check", "check")]
-
-
-@pytest.mark.parametrize("has_names", [False, True])
-async def test_a_later_wait_repeats_no_finished_run(has_names: bool, turns: Turns) -> None:
+async def test_a_later_wait_repeats_no_finished_run(turns: Turns) -> None:
     async def triage(_: core.RunAgentInput) -> AsyncIterator[core.BaseEvent]:
         done.append("triage")
         yield core.TextMessageChunkEvent(message_id="m", delta="Hm.")
@@ -552,22 +530,20 @@ async def test_a_later_wait_repeats_no_finished_run(has_names: bool, turns: Turn
     async def answer(turn: Turn) -> AsyncIterator[Part]:
         for name in ("triage", "refund", "mail"):
             agent = triage if name == "triage" else partial(asking, name, done)
-            async for part in ag_ui.run(agent, turn, name=name if has_names else None):
+            async for part in ag_ui.run(agent, turn, name=name):
                 yield part
 
     done: list[Any] = []
     async with answering(turns, answer):
-        assert (await approve_all(turns))["text"] == "Hm.Done.Done."
+        assert (await approve_all(turns))["text"] == "Hm.\n\nDone.\n\nDone."
     assert done == ["triage", ("refund", "refund"), ("mail", "mail")]
 
 
 @pytest.mark.parametrize("cause", ["step", "reply"])
-async def test_a_run_that_is_skipped_after_a_postponement_keeps_its_answer(
-    cause: str, turns: Turns, caplog: pytest.LogCaptureFixture
-) -> None:
+async def test_a_run_that_is_skipped_after_a_postponement_keeps_its_answer(cause: str, turns: Turns) -> None:
     async def answer(turn: Turn) -> AsyncIterator[Part]:
         deed = "cancel" if "state" in turn.steps or turn.replies.get("next") else "look"
-        async for part in ag_ui.run(partial(asking, deed, done), turn):
+        async for part in ag_ui.run(partial(asking, deed, done), turn, name=deed):
             yield part
         if deed == "look" and cause == "step":
             await turn.step("state", list)
@@ -576,34 +552,13 @@ async def test_a_run_that_is_skipped_after_a_postponement_keeps_its_answer(
 
     done: list[Any] = []
     async with answering(turns, answer):
-        assert (await approve_all(turns))["status"] == "failed"
-    assert done == [("look", "look")] and "give each a `name`" in caplog.text
+        assert (await approve_all(turns))["status"] == "completed"
+    assert done == [("look", "look"), ("cancel", "cancel")]
 
 
-async def test_a_step_that_was_stored_before_a_run_makes_it_need_no_name(turns: Turns) -> None:
-    async def answer(turn: Turn) -> AsyncIterator[Part]:
-        if "plan" not in turn.steps:
-            await turn.step("plan", list)
-        async for part in ag_ui.run(agent, turn):
-            yield part
-        if "state" not in turn.steps:
-            await turn.step("state", list)
-        await turn.wait("next", {"reason": "go on"})
-
-    async def agent(_: core.RunAgentInput) -> AsyncIterator[core.BaseEvent]:
-        yield core.TextMessageChunkEvent(message_id="m", delta=texts.pop())
-        yield core.RunFinishedEvent(thread_id="c", run_id="r")
-
-    texts = ["Again.", "Once."]
-    async with answering(turns, answer):
-        turn = await approve_all(turns)
-    assert (turn["status"], turn["text"]) == ("completed", "Once.")
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing shows that the first run is skipped")
 async def test_a_run_that_is_skipped_for_an_outside_cause_keeps_its_answer(turns: Turns) -> None:
     async def answer(turn: Turn) -> AsyncIterator[Part]:
-        async for part in ag_ui.run(partial(asking, deeds[0], done), turn):
+        async for part in ag_ui.run(partial(asking, deeds[0], done), turn, name=deeds[0]):
             yield part
         if deeds.pop(0) == "look":
             raise Postpone(0.01)
@@ -612,7 +567,7 @@ async def test_a_run_that_is_skipped_for_an_outside_cause_keeps_its_answer(turns
     done: list[Any] = []
     async with answering(turns, answer):
         turn = await approve_all(turns)
-    assert turn["status"] == "failed" or done == [("look", "look"), ("cancel", "cancel")]
+    assert turn["status"] == "completed" and done == [("look", "look"), ("cancel", "cancel")]
 
 
 async def test_a_retry_stores_no_piece_of_the_failed_run_s_answer(
@@ -652,14 +607,14 @@ async def test_a_loop_s_next_run_gets_no_failed_run_s_approval(turns: Turns) -> 
         orders = ["7", "8"]
         while orders:
             with contextlib.suppress(RuntimeError):
-                async for part in ag_ui.run(agent, turn):
+                async for part in ag_ui.run(agent, turn, name=orders[0]):
                     yield part
             orders.pop(0)
 
     done: list[Any] = []
     async with answering(turns, answer):
         await approve_all(turns)
-    assert done == [("7", "7")]
+    assert set(done) == {("7", "7"), ("8", "8")}
 
 
 def test_the_history_has_each_result_of_a_reused_id() -> None:
@@ -675,23 +630,6 @@ def test_the_history_gives_no_unanswered_call_a_namesake_s_result() -> None:
     assert _parts.for_model([refund, look, result]) == [look, result]
 
 
-async def test_a_tool_s_image_stays_one_in_the_history() -> None:
-    async def agent(input: core.RunAgentInput) -> AsyncIterator[core.BaseEvent]:
-        given.extend(it.model_dump(mode="json")["content"] for it in input.messages if it.role == "tool")
-        yield core.RunFinishedEvent(thread_id="c", run_id="r")
-
-    def turn_with(status: str, result: Any) -> Any:
-        parts = [_parts.tool_call("1", "look", "{}"), _parts.tool_result("1", result)]
-        return {"id": "a", "content": "Look", "status": status, "parts": parts}
-
-    given: list[Any] = []
-    image = [{"type": "image", "source": {"type": "data", "value": "AAAA", "mimeType": "image/png"}}]
-    link = [{"type": "image", "source": {"type": "url", "value": "a.png"}}]
-    history = [*(turn_with("completed", it) for it in (image, link, [7])), turn_with("failed", image)]
-    assert [it async for it in ag_ui.run(agent, Turn("c", "b", "And?", {}, history, 1, ""))] == []
-    assert given[0][0]["type"] == "image" and given[1:] == [*map(json.dumps, (link, [7], image))]
-
-
 async def test_a_wait_after_a_run_lets_a_step_beside_it_end(turns: Turns) -> None:
     async def agent(_: core.RunAgentInput) -> AsyncIterator[core.BaseEvent]:
         yield core.RunFinishedEvent(thread_id="c", run_id="r")
@@ -701,7 +639,7 @@ async def test_a_wait_after_a_run_lets_a_step_beside_it_end(turns: Turns) -> Non
             mails.append(turn.attempt)
             await asyncio.sleep(1)
 
-        async for part in ag_ui.run(agent, turn):
+        async for part in ag_ui.run(agent, turn, name="a"):
             yield part
         await asyncio.gather(turn.wait("next", {"reason": "go on"}), turn.step("mail", mail))
 
@@ -711,10 +649,7 @@ async def test_a_wait_after_a_run_lets_a_step_beside_it_end(turns: Turns) -> Non
     assert mails == [1]
 
 
-ATTACH = pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing says what the page has had")
-
-
-@pytest.mark.parametrize("way", ["approval", "restart", pytest.param("attach", marks=ATTACH)])
+@pytest.mark.parametrize("way", ["approval", "restart", "attach"])
 async def test_a_page_applies_each_change_of_state_once(way: str, turns: Turns, page: FrontEnd) -> None:
     def adding(path: str, value: Any) -> Part:
         delta = [{"op": "add", "path": path, "value": value}]
@@ -764,26 +699,56 @@ async def test_the_documented_agent_runs_two_calls_with_one_id(
     assert "Order 2 is cancelled." in json.dumps(model.requests[-1])
 
 
-@pytest.mark.parametrize("names", [(None, None), ("plan", None), ("plan", "draft")])
-async def test_a_wait_repeats_no_run_that_needs_a_name(
-    names: tuple[str | None, ...], turns: Turns, caplog: pytest.LogCaptureFixture
-) -> None:
-    async def agent(_: core.RunAgentInput) -> AsyncIterator[core.BaseEvent]:
-        yield core.TextMessageChunkEvent(message_id="m", delta=str(next(drafts)))
+async def test_a_run_needs_a_name_of_its_own() -> None:
+    turn, agent = Turn("c", "a", "?", {}, [], 1, "", replies={}), partial(asking, "look", [])
+    with pytest.raises(TypeError, match="name"):
+        ag_ui.run(agent, turn)
+
+    async def finishing(_: core.RunAgentInput) -> AsyncIterator[core.BaseEvent]:
         yield core.RunFinishedEvent(thread_id="c", run_id="r")
 
-    async def answer(turn: Turn) -> AsyncIterator[Part]:
-        for number, name in enumerate(names):
-            await turn.step(str(number), list)
-            async for part in ag_ui.run(agent, turn, name=name):
-                yield part
-        await turn.wait("approval", {"reason": "publish"})
+    assert [part async for part in ag_ui.run(finishing, turn, name="look")] == []
+    with pytest.raises(ValueError, match="give each its own name"):
+        await anext(ag_ui.run(agent, turn, name="look"))
 
-    drafts = itertools.count(1)
+
+async def test_only_the_default_name_continues_a_run_that_was_stored_without_one() -> None:
+    def waiting() -> Turn:
+        stored = {"interrupts": [], "parts": [{"type": "text", "text": "Refunded."}]}
+        return Turn("c", "a", "?", {}, [], 2, "", steps={"run-1": stored})
+
+    agent = partial(asking, "refund", [])
+    assert (await anext(ag_ui.run(agent, waiting(), name="default")))["text"] == "Refunded."
+    with pytest.raises(ValueError, match="'default' continues"):
+        await anext(ag_ui.run(agent, waiting(), name="refund"))
+
+
+@pytest.mark.parametrize("is_state_stored", [True, False])
+async def test_a_page_that_attaches_again_gets_the_right_state_or_an_error(
+    is_state_stored: bool, turns: Turns, page: FrontEnd, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    async def answer(_: Turn) -> AsyncIterator[Part]:
+        patch = [{"op": "add", "path": "/items/-", "value": 1}]
+        activity = {"messageId": "plan", "activityType": "plan"}
+        for event in (
+            {"type": "STATE_DELTA", "delta": patch},
+            {"type": "ACTIVITY_SNAPSHOT", "content": {"items": []}, "replace": False, **activity},
+            {"type": "ACTIVITY_DELTA", "patch": patch, **activity},
+        ):
+            yield {"type": "ag_ui", "event": event}
+
+    if not is_state_stored:
+        monkeypatch.setattr("runnel.adapters._ag_ui_route.MAX_STATE_BYTES", 0)
     async with answering(turns, answer):
-        turn = await approve_all(turns)
-    assert (turn["status"], turn["text"]) == ("completed" if all(names) else "failed", "12")
-    assert all(names) or "give each a `name`" in caplog.text
+        page.start(message="Buy", state={"items": [0]})
+        assert (await page.gets("result"))["state"] == {"items": [0, 1]}
+    page.start()
+    if is_state_stored:
+        await page.gets("RUN_FINISHED")
+    else:
+        assert (await page.gets("RUN_ERROR"))["code"] == "state_unknown"
+    result = await page.gets("result")
+    assert (result["state"], result["messages"][-1]["content"]) == ({"items": [0, 1]}, {"items": [1]})
 
 
 async def test_a_repeated_resume_gets_the_state_of_the_next_wait(turns: Turns, page: FrontEnd) -> None:

@@ -7,6 +7,7 @@ import contextlib
 from collections.abc import AsyncIterator
 from functools import partial
 from typing import Any
+from unittest.mock import ANY
 
 import pytest
 from agents import (
@@ -15,6 +16,8 @@ from agents import (
     OpenAIChatCompletionsModel,
     RunConfig,
     RunHooks,
+    ToolGuardrailFunctionOutput,
+    ToolOutputGuardrail,
     ToolOutputImage,
     function_tool,
     handoff,
@@ -24,9 +27,11 @@ from model_server import HANG, StandIn, call
 from openai import AsyncOpenAI
 
 import runnel
-from runnel.adapters.openai_agents import input_of, run
+from runnel.adapters.openai_agents import run as run_named
 from runnel.testing import LocalCluster
 from runnel.turns import Turn, Turns
+
+run = partial(run_named, name="shop")
 
 
 class Shop:
@@ -80,7 +85,7 @@ async def test_the_documented_server_refunds_once_through_a_deploy_and_a_kill(
     assert turn["parts"] == [
         {"type": "text", "text": "Let me see. "},
         {"type": "tool_call", "id": "1", "name": "refund", "arguments": {"order": 7}},
-        {"type": "tool_result", "id": "1", "result": None, "result_step": "result-1"},
+        {"type": "tool_result", "id": "1", "result": None, "result_step": ANY},
         {"type": "text", "text": "Done."},
     ]
     assert turn["usage"] == {"input_tokens": 20, "output_tokens": 2}
@@ -219,7 +224,7 @@ async def test_stored_responses_count_towards_max_turns(turns: Turns, model: Sta
 async def test_a_second_agent_asks_its_own_model(first_run: str, model: StandIn, turns: Turns) -> None:
     async def answer(turn: Turn) -> AsyncIterator[Any]:
         async def assess() -> list[Any]:
-            return [chunk async for chunk in run(shop.agent, turn)]
+            return [chunk async for chunk in run(shop.agent, turn, name="assess")]
 
         if first_run == "inside a step":
             await turn.step("state", assess)
@@ -382,7 +387,6 @@ async def test_what_has_been_turned_off_since_its_use_fails_no_turn(
     assert [tool["name"] for tool in model.requests[-1]["tools"]] == ["refund"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the stored call's tool is not found")
 async def test_a_deploy_that_drops_a_used_tool_fails_no_turn(turns: Turns, model: StandIn) -> None:
     @function_tool
     async def verify() -> None:
@@ -397,49 +401,107 @@ async def test_a_deploy_that_drops_a_used_tool_fails_no_turn(turns: Turns, model
         await latest(turns, status="completed", text="Done.")
 
 
-@pytest.mark.parametrize(("status", "url"), [("failed", "data:,A"), ("completed", "https://a.example/a.png")])
-def test_an_image_that_a_model_may_refuse_becomes_text(status: str, url: str) -> None:
-    parts = [
-        {"type": "tool_call", "id": "1", "name": "look", "arguments": {}},
-        {"type": "tool_result", "id": "1", "result": [{"type": "input_image", "image_url": url}]},
-    ]
-    history: Any = [{"id": "a", "content": "Look", "status": status, "parts": parts}]
-    assert isinstance(input_of(Turn("c", "b", "And?", {}, history, 1, ""))[2]["output"], str)
-
-
-@pytest.mark.parametrize(("later", "status"), [("writer", "completed"), ("sender", "failed")])
-async def test_only_another_agent_needs_a_name_after_a_look_at_the_replies(
-    later: str, status: str, turns: Turns, model: StandIn
-) -> None:
+async def test_a_namesake_does_not_get_a_skipped_run_s_answer(turns: Turns, model: StandIn) -> None:
     async def answer(turn: Turn) -> AsyncIterator[Any]:
-        async for part in run(Agent(later if "send" in turn.replies else "writer"), turn):
-            yield part
-        await turn.wait("send")
-
-    model.script = [["Dear Ada."]]
-    async with answering(turns, answer):
-        id = await turns.send("c", "Write")
-        await latest(turns, status="waiting")
-        await turns.reply("c", id, True)
-        await latest(turns, status=status, text="Dear Ada.")
-
-
-@pytest.mark.parametrize("difference", ["function", "context", "tools"])
-async def test_a_namesake_does_not_get_a_skipped_run_s_answer(
-    difference: str, turns: Turns, model: StandIn
-) -> None:
-    async def answer(turn: Turn) -> AsyncIterator[Any]:
-        task = "send" if "go" in turn.replies else "plan"
-        instructions = (lambda context, agent: task) if difference == "function" else "Help."
-        tools: Any = [function_tool(lambda: "done", name_override=task)] if difference == "tools" else []
-        agent = Agent("assistant", instructions=instructions, tools=tools)
-        async for part in run(agent, turn, context=task if difference == "context" else None):
+        async for part in run(Agent("assistant"), turn, name="send" if "go" in turn.replies else "plan"):
             yield part
         await turn.wait("go")
 
-    model.script = [["The plan."]]
+    model.script = [["The plan."], ["Sent."]]
     async with answering(turns, answer):
         id = await turns.send("c", "Write")
         await latest(turns, status="waiting")
         await turns.reply("c", id, True)
-        await latest(turns, status="failed")
+        await latest(turns, status="completed", text="Sent.")
+
+
+@pytest.mark.parametrize("api", ["responses", "completions"])
+async def test_messages_stay_apart_live_after_a_wait_and_in_the_history(
+    api: str, turns: Turns, model: StandIn
+) -> None:
+    shop = Shop(needs_approval=True)
+    said = ["Order 7", "2 parcels"] if api == "responses" else ["Order 7"]
+    if api == "completions":
+        shop.agent.model = OpenAIChatCompletionsModel("stand-in", AsyncOpenAI())
+    model.script = [[*said, call("1", "refund", order=7)], ["3 days"], ["Welcome."]]
+    async with answering(turns, partial(run, shop.agent)):
+        await turns.send("c", "Refund it")
+        await latest(turns, status="waiting", text="\n\n".join(said))
+        await decide(turns, 7, True)
+        await latest(turns, status="completed", text="\n\n".join([*said, "3 days"]))
+        await latest(turns, id=await turns.send("c", "Thanks"), status="completed")
+    given = model.requests[-1]["input" if api == "responses" else "messages"]
+    assert [it["content"] for it in given if it.get("role") == "assistant" and it["content"]] == [
+        *said,
+        "3 days",
+    ]
+
+
+PICTURE = "data:image/png;base64,AAAA"
+
+
+@pytest.mark.parametrize(
+    "image",
+    [
+        {"type": "image", "source": {"type": "data", "value": "AAAA", "mimeType": "image/png"}},
+        {"type": "binary", "mimeType": "image/png", "data": "AAAA"},
+        {"type": "input_image", "image_url": PICTURE, "detail": "auto"},
+        {"type": "image_url", "image_url": {"url": PICTURE}},
+    ],
+)
+async def test_a_user_s_image_reaches_the_model_as_one(image: Any, turns: Turns, model: StandIn) -> None:
+    model.script = [["A cat."], ["Black."]]
+    async with answering(turns, partial(run, Shop().agent)):
+        for content in ([{"type": "text", "text": "What is it?"}, image], "Its colour?"):
+            await latest(turns, id=await turns.send("c", content), status="completed")
+    expected = [
+        {"type": "input_text", "text": "What is it?"},
+        {"type": "input_image", "image_url": PICTURE, "detail": "auto"},
+    ]
+    assert [request["input"][0]["content"] for request in model.requests] == [expected, expected]
+
+
+async def test_a_video_fails_only_its_own_turn(turns: Turns, model: StandIn) -> None:
+    model.script = [["Hello."]]
+    async with answering(turns, partial(run, Shop().agent)):
+        await turns.send("c", [{"type": "video", "source": {"type": "url", "value": "a.mp4"}}])
+        assert "unsupported_content" in str((await latest(turns, status="failed"))["error"])
+        await latest(turns, id=await turns.send("c", "Hello?"), status="completed")
+
+
+@pytest.mark.parametrize("refuser", ["the SDK", "the provider"])
+async def test_an_image_that_is_refused_fails_no_later_turn(
+    refuser: str, turns: Turns, model: StandIn
+) -> None:
+    @function_tool
+    async def screenshot() -> ToolOutputImage:
+        return ToolOutputImage(image_url=PICTURE)
+
+    agent: Agent[Any] = Agent("helper", tools=[screenshot], tool_use_behavior="stop_on_first_tool")
+    if refuser == "the SDK":
+        agent.model = OpenAIChatCompletionsModel("stand-in", AsyncOpenAI(), strict_feature_validation=True)
+    model.script, model.refused = [[call("1", "screenshot")], ["Four."], ["Yes."]], PICTURE
+    async with answering(turns, partial(run, agent)):
+        for text in ("", "Four.", "Yes."):
+            await latest(turns, id=await turns.send("c", "?"), status="completed", text=text)
+    assert "The image is left out." in str(model.requests[-1])
+
+
+@pytest.mark.parametrize("shown", ["card 4111", "Withheld."])
+async def test_a_dropped_tool_s_guardrail_still_applies(shown: str, turns: Turns, model: StandIn) -> None:
+    verdict = ToolGuardrailFunctionOutput.reject_content(shown)
+    guardrail: Any = ToolOutputGuardrail(lambda _: verdict if shown == "Withheld." else verdict.allow())
+
+    @function_tool(tool_output_guardrails=[guardrail])
+    async def verify() -> str:
+        return "card 4111"
+
+    shop = Shop(needs_approval=True)
+    earlier = shop.agent.clone(tools=[*shop.agent.tools, verify])
+    model.script = [[call("1", "verify"), call("2", "refund", order=7)], ["Done."]]
+    async with answering(turns, lambda turn: run(shop.agent if turn.replies else earlier, turn)):
+        await turns.send("c", "Refund it")
+        await decide(turns, 7, True)
+        await latest(turns, status="completed", text="Done.")
+    assert next(it["output"] for it in model.requests[-1]["input"] if "output" in it) == shown
+    assert [tool["name"] for tool in model.requests[-1]["tools"]] == ["refund"]

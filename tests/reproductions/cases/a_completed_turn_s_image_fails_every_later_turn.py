@@ -55,7 +55,7 @@ async def main() -> None:
 
         async def answer(turn: Turn) -> AsyncIterator[str | Part]:
             try:
-                async for chunk in openai_agents.run(agent, turn):
+                async for chunk in openai_agents.run(agent, turn, name="a"):
                     yield chunk
             except agents.AgentsException:
                 if STOPS:

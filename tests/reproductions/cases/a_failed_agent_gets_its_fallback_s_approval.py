@@ -58,12 +58,12 @@ async def main_agent(input):
 
 async def answer(turn):
     try:
-        async for part in ag_ui.run(main_agent, turn):
+        async for part in ag_ui.run(main_agent, turn, name="main"):
             yield part
     except OSError:
         yield "I can't change orders just now. "
     try:
-        async for part in ag_ui.run(agent_that_asks("open a ticket"), turn):
+        async for part in ag_ui.run(agent_that_asks("open a ticket"), turn, name="fallback"):
             yield part
     except Exception as error:
         errors.append(error)

@@ -43,7 +43,7 @@ async def main():
     cluster = Cluster(3, shards=1)
     async with runnel.Client(cluster.servers) as client:
         turns = await Turns.open(client)
-        _serving = asyncio.create_task(turns.serve(lambda turn: ag_ui.run(agent, turn)))
+        _serving = asyncio.create_task(turns.serve(lambda turn: ag_ui.run(agent, turn, name="a")))
         for name in ("silent", "ask"):
             await turns.send(name, name)
         require(

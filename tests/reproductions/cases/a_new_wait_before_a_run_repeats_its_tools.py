@@ -72,7 +72,7 @@ async def main():
                 await (
                     turn.step("consent", lambda: True) if os.environ.get("CONTROL") else turn.wait("consent")
                 )
-            async for chunk in openai_agents.run(agent, turn):
+            async for chunk in openai_agents.run(agent, turn, name="a"):
                 yield chunk
 
         turns = await Turns.open(client)

@@ -52,14 +52,14 @@ async def answer(turn):
         for part in turn.steps["state"]:
             yield part
     else:
-        async for part in ag_ui.run(agent_that_asks("look up the order"), turn):
+        async for part in ag_ui.run(agent_that_asks("look up the order"), turn, name="look"):
             parts.append(part)
             yield part
             if part["type"] == "text" and not os.environ.get("CONTROL"):
                 break
         await turn.step("state", lambda: parts)
     await turn.wait("next", {"message": "go on"})
-    async for part in ag_ui.run(agent_that_asks("cancel the order"), turn):
+    async for part in ag_ui.run(agent_that_asks("cancel the order"), turn, name="cancel"):
         yield part
 
 

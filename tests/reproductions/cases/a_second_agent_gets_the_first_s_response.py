@@ -57,11 +57,11 @@ async def main():
                     result = Runner.run_streamed(risk, turn.content)
                     [_ async for _ in result.stream_events()]
                     return result.final_output
-                return "".join([chunk async for chunk in openai_agents.run(risk, turn)])
+                return "".join([chunk async for chunk in openai_agents.run(risk, turn, name="risk")])
 
             verdict = await turn.step("assess", assess)
             if os.environ.get("PLAIN") or await turn.wait("approval", {"is_low": "low" in verdict}):
-                async for chunk in openai_agents.run(support, turn):
+                async for chunk in openai_agents.run(support, turn, name="support"):
                     yield chunk
 
         turns = await Turns.open(client)

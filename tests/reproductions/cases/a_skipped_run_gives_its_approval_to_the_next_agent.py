@@ -53,12 +53,12 @@ async def answer(turn):
         for part in turn.steps["state"]:
             yield part
     else:
-        async for part in ag_ui.run(agent_that_asks("look up the order"), turn):
+        async for part in ag_ui.run(agent_that_asks("look up the order"), turn, name="look"):
             parts.append(part)
             yield part
         await turn.step("state", lambda: parts)
     await turn.wait("next", {"message": "go on"})
-    async for part in ag_ui.run(agent_that_asks("cancel the order"), turn):
+    async for part in ag_ui.run(agent_that_asks("cancel the order"), turn, name="cancel"):
         yield part
 
 

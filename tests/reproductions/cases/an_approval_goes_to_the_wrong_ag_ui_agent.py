@@ -43,7 +43,7 @@ def agent(name):
 
 async def answer(turn):
     for name in ["refunds"] if os.environ.get("CONTROL") else ["triage", "refunds"]:
-        async for part in ag_ui.run(agent(name), turn):
+        async for part in ag_ui.run(agent(name), turn, name=name):
             yield part
 
 

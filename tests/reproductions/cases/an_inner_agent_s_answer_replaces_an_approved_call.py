@@ -55,7 +55,7 @@ async def main():
         agent = Agent("support", model=own, tools=[ask, refund])
         turns = await Turns.open(client)
         _server = asyncio.create_task(
-            turns.serve(lambda turn: openai_agents.run(agent, turn, run_config=config))
+            turns.serve(lambda turn: openai_agents.run(agent, turn, name="a", run_config=config))
         )
         await turns.send("c", "Refund order 7", id="a")
         require(await comes_to(turns, "c", ["waiting"], 30), "The turn did not wait.")

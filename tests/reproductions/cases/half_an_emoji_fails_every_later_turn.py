@@ -38,7 +38,7 @@ async def main():
             "support", model=OpenAIChatCompletionsModel("stand-in", AsyncOpenAI(base_url=url, api_key="none"))
         )
         turns = await Turns.open(client)
-        _server = asyncio.create_task(turns.serve(lambda turn: openai_agents.run(agent, turn)))
+        _server = asyncio.create_task(turns.serve(lambda turn: openai_agents.run(agent, turn, name="a")))
         for content in (
             "Thanks \U0001f600" if os.environ.get("CONTROL") else "Thanks \ud83d",
             "Hello?",

@@ -1,29 +1,34 @@
-"""Answers a turn with an agent that emits AG-UI's events."""
+"""Answers a turn with an agent that emits AG-UI's events.
+
+The turns are the only record of the conversation. An agent's own checkpoints know nothing of an edit, a stop
+or a dead server, so each answer begins in a new thread, and is given the history and the state.
+"""
 
 from __future__ import annotations
 
 import contextlib
 import itertools
 import json
-from collections.abc import AsyncGenerator, AsyncIterator, Callable, Iterator
+import uuid
+from collections.abc import AsyncGenerator, AsyncIterator, Callable, Collection, Iterator
 from datetime import datetime
 from functools import partial
 from typing import Any
 
-from ag_ui.core import BaseEvent, RunAgentInput, ToolMessage
-from pydantic import TypeAdapter, ValidationError
+from ag_ui.core import BaseEvent, RunAgentInput
+from pydantic import TypeAdapter
 
 from .._limits import Duration
-from ..turns import Part, Turn
-from ..turns._attempt import DEFAULT_WAIT
-from . import _parts
+from ..turns import Fail, Part, Postpone, Turn
+from ..turns._attempt import DEFAULT_WAIT, Restart, log
+from . import _content, _parts
+from ._ag_ui_reader import MESSAGE, Reader, for_answer
+from ._ag_ui_state import Audience, Json, State
 from ._records import digest
 from ._runs import Run
 
 Agent = Callable[[RunAgentInput], AsyncIterator[BaseEvent]]
 
-# These mean something by themselves, so each is kept as a part. Other events only frame what parts hold.
-KEPT_EVENTS = ("STATE_SNAPSHOT", "STATE_DELTA", "ACTIVITY_SNAPSHOT", "ACTIVITY_DELTA", "CUSTOM")
 # A run's parts are stored in steps of at most so many characters of JSON. Escaping can double those.
 PIECE_CHARACTERS = 256 << 10
 
@@ -32,7 +37,8 @@ async def run(
     agent: Agent,
     turn: Turn,
     *,
-    name: str | None = None,
+    name: str,
+    show: Collection[str] = (),
     show_results: bool = False,
     approval_timeout: Duration = DEFAULT_WAIT,
 ) -> AsyncGenerator[Part, None]:
@@ -40,182 +46,186 @@ async def run(
 
     Args:
         agent: Is given the conversation as a `RunAgentInput`, and yields the events of one run.
-        name: Tells this run from the turn's others, if a later attempt may skip one of them.
-        show_results: Lets every reader of the conversation see the tools' results.
+        name: Tells this run from the turn's others in every attempt, as a step's name does.
+        show: The keys of the state, the custom events and the types of activity that readers may see.
+        show_results: Lets every reader of the conversation see the tools' results, and so those events too.
         approval_timeout: An interrupt without an `expiresAt` is cancelled after so long.
     """
-    async with Run(turn, "run", name) as own:
-        earlier: list[dict[str, Any]] = []
-        for each in turn.history:
-            is_completed = each["status"] == "completed"
-            earlier += _messages_of(
-                each["id"], each["content"], _parts.for_model(each["parts"]), is_completed
-            )
-        parts: list[Part] = []
-        resume: list[dict[str, Any]] = []
+    if isinstance(show, str):
+        raise TypeError("`show` takes a list of names")
+    with Run(turn, "run", name) as own:
+        thread = _Thread(agent, turn, own, name, Audience(show, show_results))
         for number in itertools.count(1):
-            name = own.step_name(number)
-            if name in turn._steps:
-                for part in _stored_parts(turn, name):
-                    yield part if show_results else await own.conceal(part)
-            else:
-                request = {
-                    "threadId": turn.conversation,
-                    "runId": turn.key(name),
-                    "messages": earlier + _messages_of(turn.id, turn.content, parts, True),
-                    "tools": [],
-                    "context": [],
-                    "resume": resume or None,
-                }
-                reader, events = _Reader(turn), agent(RunAgentInput.model_validate(request))
-                try:
-                    async for event in events:
-                        for part in reader.take(event):
-                            yield part if show_results else await own.conceal(part)
-                finally:
-                    if close := getattr(events, "aclose", None):
-                        await close()
-                if reader.interrupts is None:
-                    raise RuntimeError("the agent's events have ended without RUN_FINISHED")
-                store = partial(_store_run, own, turn, name, reader)
-                if not reader.interrupts:
-                    await own.store_last(store)
-                    return
-                await store()
-            if not turn._steps[name]["interrupts"]:
+            step = own.step_name(number)
+            async with contextlib.aclosing(thread.run(step)) as parts:
+                async for part in parts:
+                    is_shown = show_results and part["type"] == "tool_result"
+                    yield part if is_shown else await own.conceal(part)
+            if not (interrupts := turn.steps[step]["interrupts"]):
                 return
-            parts += _stored_parts(turn, name)
-            resume = [
-                await _resolve(own, f"interrupt-{own.prefix}{number}-{index}", interrupt, approval_timeout)
-                for index, interrupt in enumerate(turn._steps[name]["interrupts"], 1)
+            thread.resume = [
+                await _resolve(turn, f"interrupt-{own.prefix}{number}-{index}", interrupt, approval_timeout)
+                for index, interrupt in enumerate(interrupts, 1)
             ]
 
 
-async def _store_run(own: Run, turn: Turn, name: str, reader: _Reader) -> None:
+class _Thread:
+    """The agent's runs for one answer. Each but the first resumes the one before."""
+
+    def __init__(self, agent: Agent, turn: Turn, own: Run, name: str, audience: Audience) -> None:
+        self._agent, self._turn, self._messages = agent, turn, own.messages
+        self._name, self._audience = name, audience
+        self._id = ""
+        self._parts: list[Part] = []
+        self._has_earlier_media = True
+        kept = (part for each in turn.history for part in each["parts"] if part["type"] == _parts.STATE)
+        self._state: Any = [None, *(part.get("result") for part in kept if part.get("name") == name)][-1]
+        self.resume: list[Json] = []
+
+    async def run(self, step: str) -> AsyncGenerator[Part, None]:
+        """Yields a stored run, or else has the agent make it, and stores that."""
+        turn, had_state = self._turn, self._state is not None
+        if step in turn.steps:
+            for part in for_answer(self._vetted(_stored_parts(turn, step)), self._messages):
+                yield part
+        else:
+            async with contextlib.aclosing(self._ask(step)) as parts:
+                async for part in parts:
+                    yield part
+        # Earlier releases have stored none of these fields, and the conversation was their thread.
+        stored = turn.steps[step]
+        self._id, self._has_earlier_media = stored.get("thread", turn.conversation), stored.get("media", True)
+        self._state = turn.steps[stored["state"]] if stored.get("state") else None
+        self._parts += _stored_parts(turn, step)
+        if had_state or self._state is not None:
+            for part in self._messages.add({"type": _parts.STATE, "name": self._name, "result": self._state}):
+                yield part
+
+    def _vetted(self, parts: list[Part]) -> Iterator[Part]:
+        """Earlier releases have stored each event whole, and a deploy may have changed what readers see."""
+        state = State(self._state, self._audience)
+        for part in parts:
+            if part["type"] != "ag_ui":
+                yield part
+            elif shown := state.take(part["event"]):
+                yield {"type": "ag_ui", "event": shown}
+
+    async def _ask(self, step: str) -> AsyncGenerator[Part, None]:
+        turn = self._turn
+        while True:
+            request, state = self._request(step), State(self._state, self._audience)
+            reader = Reader(turn, request, self._parts, state, self._messages)
+            # The agent may change what it is given.
+            events = self._agent(RunAgentInput.model_validate(json.loads(json.dumps(request))))
+            try:
+                async for event in events:
+                    for part in reader.take(event):
+                        yield part
+                break
+            except (Fail, Postpone):
+                raise
+            except Exception:
+                for part in reader.end():
+                    yield part
+                if self.resume or any(it["type"] != "ag_ui" for it in reader.parts) or not self._drop_media():
+                    raise
+                log.warning("an agent has failed, and is run again without earlier images", exc_info=True)
+            finally:
+                if close := getattr(events, "aclose", None):
+                    await close()
+        for part in reader.end():
+            yield part
+        if reader.interrupts is None:
+            raise RuntimeError("the agent's events have ended without RUN_FINISHED")
+        stored = {
+            "interrupts": reader.interrupts,
+            "thread": request["threadId"],
+            "media": self._has_earlier_media,
+        }
+        if (kept := state.to_keep) is not None:
+            stored["state"] = name = f"{step}-state-{digest(json.dumps(kept))}"
+            if name not in turn.steps:
+                await turn.step(name, lambda: kept)
+        await _store_run(turn, step, reader.parts, stored)
+        if turn._attempt and reader.has_given_wrong_parts():
+            raise Restart
+
+    def _drop_media(self) -> bool:
+        """An image that the model refuses must not fail every later turn. Says whether there was any."""
+        earlier, self._has_earlier_media = self._history(), False
+        return self._history() != earlier
+
+    def _history(self) -> list[Json]:
+        messages: list[Json] = []
+        for each in self._turn.history:
+            messages += _messages_of(each["id"], *_content.of_earlier_turn(each))
+        if not self._has_earlier_media:
+            for message in (it for it in messages if "content" in it):
+                message["content"] = _content.without_media(message["content"])
+        return messages
+
+    def _request(self, step: str) -> Json:
+        turn = self._turn
+        return {
+            "threadId": self._id or str(uuid.uuid4()),
+            "runId": turn.key(step),
+            "state": self._state,
+            "messages": self._history() + _messages_of(turn.id, turn.content, self._parts),
+            "tools": [],
+            "context": [],
+            "resume": self.resume or None,
+        }
+
+
+async def _store_run(turn: Turn, name: str, parts: list[Part], stored: dict[str, Any]) -> None:
     """Large parts go ahead in pieces. Each is named for its text, since a failed try leaves some behind."""
-    stored: dict[str, Any] = {"interrupts": reader.interrupts, **own.mark()}
-    text = json.dumps(parts := reader.merged_parts())
+    text = json.dumps(parts)
     if len(text) <= PIECE_CHARACTERS:
         stored["parts"] = parts
     else:
         for start in range(0, len(text), PIECE_CHARACTERS):
             piece = text[start : start + PIECE_CHARACTERS]
             stored.setdefault("pieces", []).append(step := f"{name}-{digest(piece)}")
-            if step not in turn._steps:
+            if step not in turn.steps:
                 await turn.step(step, partial(str, piece))
     await turn.step(name, lambda: stored)
 
 
 def _stored_parts(turn: Turn, name: str) -> list[Part]:
-    stored = turn._steps[name]
+    stored = turn.steps[name]
     if "parts" in stored:
         return list(stored["parts"])
-    return list(json.loads("".join(turn._steps[piece] for piece in stored["pieces"])))
+    return list(json.loads("".join(turn.steps[piece] for piece in stored["pieces"])))
 
 
-async def _resolve(own: Run, name: str, interrupt: dict[str, Any], timeout: Duration) -> dict[str, Any]:
+async def _resolve(turn: Turn, name: str, interrupt: dict[str, Any], timeout: Duration) -> dict[str, Any]:
     expiry = interrupt.get("expiresAt")
-    reply = await own.wait(
-        name, interrupt, TypeAdapter(datetime).validate_python(expiry) if expiry else timeout
-    )
+    until = TypeAdapter(datetime).validate_python(expiry) if expiry else timeout
+    reply = await turn.wait(name, interrupt, timeout=until)
     status = "cancelled" if reply is None else "resolved"
     return {"interruptId": interrupt["id"], "status": status, "payload": reply}
 
 
-def _messages_of(id: str, content: Any, parts: list[Part], is_accepted: bool) -> list[dict[str, Any]]:
-    """`is_accepted` says that no model has refused those parts."""
-    messages: list[dict[str, Any]] = [{"id": id, "role": "user", "content": _parts.as_text(content)}]
+def _messages_of(id: str, content: Any, parts: list[Part]) -> list[Json]:
+    """A thread's own messages keep their ids, by which the agent may merge them into its checkpoint."""
+    messages: list[Json] = [{"id": id, "role": "user", "content": _content.for_ag_ui(content)}]
     for index, part in enumerate(parts):
-        kind, own_id = _parts.kind_of(part), f"{id}-{index}"
+        kind, last = _parts.kind_of(part), messages[-1]
+        is_new_id = part.get(MESSAGE) and all(message["id"] != part[MESSAGE] for message in messages)
+        own_id = part[MESSAGE] if is_new_id else f"{id}-{index}"
         if kind == "tool_result":
-            messages.append(_tool_message(own_id, part, is_accepted))
-        elif kind in ("text", "tool_call"):
+            result = _content.for_ag_ui(part["result"])
+            messages.append({"id": own_id, "role": "tool", "toolCallId": part["id"], "content": result})
+        elif kind in ("text", "tool_call") and not _parts.is_break(part):
+            begins = is_new_id or (index > 0 and _parts.is_break(parts[index - 1]))
             # Calls that were made together must be in one message, which their results follow.
-            if messages[-1]["role"] != "assistant":
-                messages.append({"id": own_id, "role": "assistant"})
+            if last["role"] != "assistant" or (begins and "toolCalls" not in last):
+                messages.append(last := {"id": own_id, "role": "assistant"})
+            elif begins and kind == "text" and last.get("content"):
+                last["content"] += "\n\n"
             if kind == "text":
-                messages[-1]["content"] = messages[-1].get("content", "") + _parts.as_text(part["text"])
+                last["content"] = last.get("content", "") + _parts.as_text(part["text"])
             else:
                 function = {"name": part["name"], "arguments": _parts.as_text(part["arguments"])}
-                messages[-1].setdefault("toolCalls", []).append({"id": part["id"], "function": function})
+                last.setdefault("toolCalls", []).append({"id": part["id"], "function": function})
     return messages
-
-
-def _tool_message(id: str, part: Part, is_accepted: bool) -> dict[str, Any]:
-    """A result that is a list of AG-UI's own content, such as images, stays one, unless it has links."""
-    text = _parts.as_text(part["result"])
-    message: dict[str, Any] = {"id": id, "role": "tool", "toolCallId": part["id"], "content": text}
-    if is_accepted and isinstance(part["result"], list) and part["result"]:
-        with contextlib.suppress(ValidationError):
-            ToolMessage.model_validate(with_content := message | {"content": json.loads(text)})
-            # A link may expire, and a model would then refuse every later turn.
-            if all(it["type"] == "text" or it["source"]["type"] == "data" for it in part["result"]):
-                return with_content
-    return message
-
-
-class _Reader:
-    """Makes parts of one run's events."""
-
-    def __init__(self, turn: Turn) -> None:
-        self._turn = turn
-        self._parts: list[Part] = []
-        # The calls whose arguments are still coming, by their ids: each one's name, and then those pieces.
-        self._calls: dict[str, list[str]] = {}
-        # The call that chunks are about. No event ends it, other than one about something else.
-        self._chunked: str | None = None
-        # None until the run has finished.
-        self.interrupts: list[dict[str, Any]] | None = None
-
-    def take(self, event: BaseEvent) -> list[Part]:
-        self._parts += (parts := [*self._parts_of(event)])
-        return parts
-
-    def merged_parts(self) -> list[Part]:
-        parts: list[Part] = []
-        for kind, group in itertools.groupby(self._parts, lambda part: part["type"]):
-            run, is_text = [*group], kind in ("text", "reasoning")
-            parts += [{"type": kind, "text": "".join(part["text"] for part in run)}] if is_text else run
-        return parts
-
-    def _parts_of(self, event: Any) -> Iterator[Part]:
-        kind = event.type.value
-        goes_on = kind == "TOOL_CALL_CHUNK" and event.tool_call_id in (None, self._chunked)
-        if self._chunked and not goes_on and kind not in ("RAW", *KEPT_EVENTS):
-            yield self._end_call(self._chunked)
-            self._chunked = None
-        match kind:
-            case "TEXT_MESSAGE_CONTENT" | "TEXT_MESSAGE_CHUNK" if event.delta:
-                yield {"type": "text", "text": event.delta}
-            case "REASONING_MESSAGE_CONTENT" | "REASONING_MESSAGE_CHUNK" if event.delta:
-                yield _parts.reasoning(event.delta)
-            case "TOOL_CALL_START":
-                self._calls[event.tool_call_id] = [event.tool_call_name]
-            case "TOOL_CALL_ARGS":
-                self._calls[event.tool_call_id].append(event.delta)
-            case "TOOL_CALL_END":
-                yield self._end_call(event.tool_call_id)
-            case "TOOL_CALL_CHUNK":
-                self._chunked = self._chunked or event.tool_call_id
-                self._calls.setdefault(self._chunked, [event.tool_call_name]).append(event.delta or "")
-            case "TOOL_CALL_RESULT":
-                yield _parts.tool_result(event.tool_call_id, _as_json(event)["content"])
-            case "RUN_ERROR":
-                # Frameworks put their exceptions' text here, which readers are not to see.
-                raise RuntimeError(f"the agent has failed: {event.message}")
-            case "RUN_FINISHED":
-                self.interrupts = _as_json(event).get("outcome", {}).get("interrupts", [])
-                for usage in event.usage or []:
-                    self._turn.add_usage(
-                        input_tokens=usage.input_tokens or 0, output_tokens=usage.output_tokens or 0
-                    )
-            case _ if kind in KEPT_EVENTS:
-                yield {"type": "ag_ui", "event": _as_json(event)}
-
-    def _end_call(self, id: str) -> Part:
-        name, *pieces = self._calls.pop(id)
-        return _parts.tool_call(id, name, "".join(pieces))
-
-
-def _as_json(event: BaseEvent) -> dict[str, Any]:
-    return event.model_dump(mode="json", by_alias=True)

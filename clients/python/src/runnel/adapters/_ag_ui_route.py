@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import contextlib
+import json
 import time
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterator
 from datetime import datetime, timezone
@@ -16,17 +17,24 @@ from fastapi.responses import StreamingResponse
 from pydantic import TypeAdapter
 from starlette.types import Receive, Scope, Send
 
-from .._errors import Error
+from .._errors import Error, Refused
+from .._values import Position
 from ..turns import Event, Part, Turns, TurnState, WhenBusy
 from ..turns._link import encode
 from ..turns._recheck import login_check
 from ..turns.fastapi import _EVENT_HEADERS, _http_errors
-from . import _parts
+from ..wire.codes import Code
+from . import _content, _parts
+from ._records import GONE
 
 _Check = Callable[[], Awaitable[None]]
 _ANY_EVENT: TypeAdapter[core.BaseEvent] = TypeAdapter(core.Event)
 # AG-UI's clients do not reconnect, so a run can't be ended to have it checked anew. It is checked this often.
 RECHECK_SECONDS = 20.0
+# A message's header with the state of the page that sent it, which the answer's deltas start from.
+STATE_HEADER = "ag-ui-state"
+# A larger state is not stored, since each message's copy counts towards the conversation's size.
+MAX_STATE_BYTES = 32 << 10
 
 
 async def respond(
@@ -98,7 +106,30 @@ async def _store(
                 await turns.reply(
                     conversation, unquote(id), {} if entry.payload is None else entry.payload, name=name
                 )
-        await turns.send(conversation, message["content"], id=message["id"], when_busy=when_busy)
+        if not input.resume:
+            run.note_latest(await turns.read(conversation, last=1))
+        send = partial(turns.send, conversation, message["content"], id=message["id"], when_busy=when_busy)
+        state = json.dumps(run.state)
+        try:
+            await send(headers={STATE_HEADER: state} if len(state) <= MAX_STATE_BYTES else None)
+        except Refused as error:
+            if error.code != Code.MESSAGE_TOO_LARGE:
+                raise
+            await send()
+
+
+async def _sender_s_state(turns: Turns, conversation: str, turn: TurnState) -> bytes | None:
+    """Gives None if it was not stored, has been trimmed, or is hidden from this client's token."""
+    generation, life, seq = map(int, turn["cursor"].split("-"))
+    try:
+        page = await turns._client.read(
+            conversation, Position(life, seq), limit=1, generation=generation, topic=turns._topic
+        )
+    except Refused as error:
+        if error.code not in GONE:
+            raise
+        return None
+    return dict(page.messages[0].headers).get(STATE_HEADER) if page.messages else None
 
 
 def _encode(event: core.BaseEvent) -> str:
@@ -119,6 +150,8 @@ async def _stream(turns: Turns, conversation: str, run: _Run, checks: list[_Chec
                     if turn is None:
                         yield _encode(core.RunErrorEvent(message="the turn has been deleted", code="deleted"))
                         return
+                    if run.may_have_had_changes(turn):
+                        run.start_from(await _sender_s_state(turns, conversation, turn))
                     event = {"type": "turn", "turn": turn}
                 if is_due:
                     for check in checks:
@@ -132,6 +165,13 @@ async def _stream(turns: Turns, conversation: str, run: _Run, checks: list[_Chec
         yield _encode(core.RunErrorEvent(message=str(error), code="unavailable"))
     except HTTPException as error:
         yield _encode(core.RunErrorEvent(message=str(error.detail), code="forbidden"))
+    except _StateUnknown:
+        why = "the answer has a STATE_DELTA, and the state that it starts from is not stored"
+        yield _encode(core.RunErrorEvent(message=why, code="state_unknown"))
+
+
+class _StateUnknown(Exception):
+    pass
 
 
 def _changes_state(part: Part) -> bool:
@@ -142,7 +182,7 @@ def _changes_state(part: Part) -> bool:
 
 
 class _Run:
-    """Makes one run's events of one turn's. Each part is a message."""
+    """Makes one run's events of one turn's. Each part is a message, unless only events split its text."""
 
     def __init__(self, input: core.RunAgentInput, asked: int) -> None:
         self.ids: dict[str, Any] = {"thread_id": input.thread_id, "run_id": input.run_id}
@@ -154,17 +194,40 @@ class _Run:
         self._reasoning_ids = {message.id for message in answer if message.role == "reasoning"}
         self._shown: list[Part] = []
         self._created_at: int | None = None
-        # The client's state when it began this run, and the answer's changes of state that are in that.
-        self._state = {} if input.state is None else input.state
+        # The type and the id of the message of text or reasoning that has not ended.
+        self._open: tuple[str, str] | None = None
+        self._activities: set[str] = set()
+        # A state that the client may be taken back to, and the answer's changes of state that are in that.
+        self.state: Any = {} if input.state is None else input.state
         self._applied: list[Part] = []
+        # Whether that is so. It is not if the client may have had some of the changes in an earlier run.
+        self._is_state_known = False
         self._resumed = {entry.interrupt_id for entry in input.resume or []}
+        # The conversation's latest turn before this run's message was sent, in a list.
+        self._latest: list[TurnState] | None = None
         # How many changes of state are among the shown parts, and whether any of those has been sent.
         self._changes, self._has_sent_change = 0, False
+        # Whether the client's state is another than `state`, although this run has sent no change.
+        self._must_go_back = False
 
     def resume(self, turn: TurnState | None) -> None:
         """A client that answers a wait has had all that came before it. A repeat answers an earlier wait."""
         if turn and turn["wait"] and self._interrupt_id(turn["wait"]) in self._resumed:
-            self._applied = list(filter(_changes_state, turn["parts"]))
+            self._applied, self._is_state_known = list(filter(_changes_state, turn["parts"])), True
+
+    def note_latest(self, latest: list[TurnState]) -> None:
+        self._latest = latest
+
+    def may_have_had_changes(self, turn: TurnState) -> bool:
+        """A client has had nothing of a turn that has begun since its request."""
+        if self._latest is not None:
+            self._is_state_known |= not self._latest or turn["parent"] == self._latest[0]["id"]
+        return not self._is_state_known
+
+    def start_from(self, stored: bytes | None) -> None:
+        if stored is not None:
+            state, self._is_state_known = json.loads(stored), True
+            self.state, self._must_go_back = state, state != self.state
 
     def find(self, turns: list[TurnState]) -> TurnState | None:
         """Passes over a later conversation's turn that has the same id."""
@@ -177,6 +240,9 @@ class _Run:
     def take(self, event: Event) -> Iterator[core.BaseEvent]:
         if event["type"] == "turn" and event["turn"]["id"] == self._id:
             yield from self._replace(event["turn"]["parts"])
+            if event["turn"]["resumed"] == "restarted":
+                # The client may have an earlier attempt's changes, even if this one makes none.
+                yield from self._go_back()
             if ending := self._ending(event["turn"]):
                 self.has_ended = True
                 yield from self._close()
@@ -202,21 +268,35 @@ class _Run:
             emptied = [core.ReasoningMessage(id=id, content="") for id in sorted(self._reasoning_ids)]
             yield core.MessagesSnapshotEvent(messages=[*self._before, *emptied])
         if self._has_sent_change:
-            yield core.StateSnapshotEvent(snapshot=self._state)
-        self._shown, self._is_stale = [], False
+            yield core.StateSnapshotEvent(snapshot=self.state)
+        self._shown, self._is_stale, self._activities = [], False, set()
         self._changes, self._has_sent_change = 0, False
         for part in parts:
             yield from self._add(part)
 
+    def _go_back(self) -> Iterator[core.BaseEvent]:
+        if self._must_go_back:
+            self._must_go_back = False
+            yield core.StateSnapshotEvent(snapshot=self.state)
+
     def _add(self, part: Part) -> Iterator[core.BaseEvent]:
-        yield from self._close()
+        kind = _parts.kind_of(part)
+        goes_on = self._open is not None and self._open[0] == kind and self._shown[-1]["type"] == "ag_ui"
+        if _parts.is_break(part) or not (goes_on or part["type"] == "ag_ui"):
+            yield from self._close()
         self._shown.append(dict(part))
         id = self._message_id
-        match _parts.kind_of(part):
+        match kind:
+            case _ if _parts.is_break(part) or part["type"] == _parts.STATE:
+                pass
+            case _ if goes_on:
+                yield from self._delta(part["text"])
             case "text":
+                self._open = kind, id
                 yield core.TextMessageStartEvent(message_id=id, role="assistant")
                 yield from self._delta(part["text"])
             case "reasoning":
+                self._open = kind, id
                 self._reasoning_ids.add(id)
                 yield core.ReasoningStartEvent(message_id=id)
                 yield core.ReasoningMessageStartEvent(message_id=id)
@@ -228,38 +308,58 @@ class _Run:
                 yield core.ToolCallArgsEvent(tool_call_id=part["id"], delta=_parts.as_text(part["arguments"]))
                 yield core.ToolCallEndEvent(tool_call_id=part["id"])
             case "tool_result":
-                result = "" if "result_step" in part else _parts.as_text(part["result"])
+                result = "" if "result_step" in part else _content.for_ag_ui(part["result"])
                 yield core.ToolCallResultEvent(message_id=id, tool_call_id=part["id"], content=result)
             case _ if _changes_state(part):
-                self._changes += 1
-                if self._has_sent_change or self._applied[self._changes - 1 : self._changes] != [part]:
-                    self._has_sent_change = True
-                    yield _ANY_EVENT.validate_python(part["event"])
+                yield from self._change_state(part)
             case _ if part["type"] == "ag_ui":
-                yield _ANY_EVENT.validate_python(part["event"])
+                # The library leaves out an event of an earlier release that may hold a tool's result.
+                if part["event"] is not None:
+                    yield self._event_of(part)
             case _:
                 yield core.CustomEvent(name=part["type"], value=part)
+
+    def _change_state(self, part: Part) -> Iterator[core.BaseEvent]:
+        self._changes += 1
+        if not self._has_sent_change:
+            if self._applied[self._changes - 1 : self._changes] == [part]:
+                return
+            if part["event"]["type"] == "STATE_DELTA":
+                if not self._is_state_known:
+                    raise _StateUnknown
+                yield from self._go_back()
+        self._has_sent_change, self._must_go_back = True, False
+        yield _ANY_EVENT.validate_python(part["event"])
+
+    def _event_of(self, part: Part) -> core.BaseEvent:
+        event = _ANY_EVENT.validate_python(part["event"])
+        if isinstance(event, core.ActivitySnapshotEvent) and event.message_id not in self._activities:
+            # A client keeps its activities through MESSAGES_SNAPSHOT, with the deltas that it has had.
+            self._activities.add(event.message_id)
+            event.replace = True
+        return event
 
     def _extend(self, text: str) -> Iterator[core.BaseEvent]:
         self._shown[-1]["text"] += text
         return self._delta(text)
 
     def _delta(self, text: str) -> Iterator[core.BaseEvent]:
-        part = self._shown[-1]
-        if part["type"] == "text":
-            yield core.TextMessageContentEvent(message_id=self._message_id, delta=text)
-        elif part["type"] == "reasoning":
-            yield core.ReasoningMessageContentEvent(message_id=self._message_id, delta=text)
-        else:
-            yield core.CustomEvent(name=part["type"], value={**part, "text": text})
+        match self._open:
+            case "text", id:
+                yield core.TextMessageContentEvent(message_id=id, delta=text)
+            case "reasoning", id:
+                yield core.ReasoningMessageContentEvent(message_id=id, delta=text)
+            case _:
+                yield core.CustomEvent(name=self._shown[-1]["type"], value={**self._shown[-1], "text": text})
 
     def _close(self) -> Iterator[core.BaseEvent]:
-        kind = _parts.kind_of(self._shown[-1]) if self._shown else None
-        if kind == "text":
-            yield core.TextMessageEndEvent(message_id=self._message_id)
-        elif kind == "reasoning":
-            yield core.ReasoningMessageEndEvent(message_id=self._message_id)
-            yield core.ReasoningEndEvent(message_id=self._message_id)
+        ended, self._open = self._open, None
+        match ended:
+            case "text", id:
+                yield core.TextMessageEndEvent(message_id=id)
+            case "reasoning", id:
+                yield core.ReasoningMessageEndEvent(message_id=id)
+                yield core.ReasoningEndEvent(message_id=id)
 
     def _ending(self, turn: TurnState) -> core.BaseEvent | None:
         if error := turn["error"]:

@@ -6,6 +6,7 @@ By itself it waits for all calls of a response, so a stop would hide a call that
 from __future__ import annotations
 
 import contextlib
+from collections.abc import Awaitable, Callable
 from typing import Any
 
 from agents import (
@@ -23,10 +24,12 @@ from ..turns import Part
 
 
 class EarlyResults:
-    """Give the runner `hooks`, and set `stream` to what it returns."""
+    """Give the runner `hooks`, and set `stream` to what it returns. `note` gets each call's id and result."""
 
-    def __init__(self, given: RunHooks[Any] | None) -> None:
-        self._given = given or RunHooks()
+    def __init__(
+        self, given: RunHooks[Any] | None, note: Callable[[FunctionTool, str, Any], Awaitable[None]]
+    ) -> None:
+        self._given, self._note = given or RunHooks(), note
         self._open_calls: list[str] = []
         self.stream: RunResultStreaming
         self.hooks: RunHooks[Any] = RunHooks()
@@ -35,7 +38,7 @@ class EarlyResults:
         }
         vars(self.hooks).update(passed_on, on_tool_end=self._on_tool_end)
 
-    def is_new(self, chunk: str | Part) -> bool:
+    def is_new(self, chunk: Part) -> bool:
         """Takes each chunk of the stream, and says no to the second copy of a result."""
         match chunk:
             case {"type": "tool_call", "id": id}:
@@ -49,6 +52,7 @@ class EarlyResults:
     async def _on_tool_end(self, context: Any, agent: Any, tool: Any, result: Any) -> None:
         """The result has passed the tool's guardrails, which the one in its step has not."""
         if isinstance(tool, FunctionTool):
+            await self._note(tool, context.tool_call_id, result)
             # An error's text need not fit the tool's schema. That result then comes with the others.
             with contextlib.suppress(UserError):
                 output = ItemHelpers.tool_call_output_item(

@@ -9,9 +9,21 @@ from typing import Any
 
 from ..turns import Part
 
+# The type of the part that keeps an AG-UI agent's state for its next turn. Readers do not get that `result`.
+STATE = "agent_state"
+
 
 def reasoning(text: str) -> Part:
     return {"type": "reasoning", "text": text}
+
+
+def message_break(kind: str, text: str) -> Part:
+    """Lies between two messages of this type. Its further field keeps it from being merged with them."""
+    return {"type": kind, "text": text, "break": True}
+
+
+def is_break(part: Part) -> bool:
+    return part.get("break") is True and kind_of(part) in ("text", "reasoning")
 
 
 def tool_call(id: str, name: str, arguments: str) -> Part:

@@ -1,187 +1,95 @@
 """Keeps the steps and replies of one run of an agent from passing to another run in the same turn.
 
-A run without a name is known by its order, within the step that it is inside of. A later attempt may skip a
-run, though. If a wait lies between that one and the next, the waits that each has followed tell them apart.
-Wherever else the order may differ in a later attempt, a run must have a name before it uses stored steps.
-So must one whose handler has found a step or a reply that it lacked before the stored run.
+A run is known by its name, as a step is. Nothing else says which run a later attempt has skipped.
 """
 
 from __future__ import annotations
 
 import hashlib
-from collections.abc import Awaitable, Callable
-from datetime import datetime
-from typing import Any
 
-from .._limits import Duration
+from .. import _limits as limits
 from ..turns import Part, Turn
+from ..turns._attempt import _enclosing_steps
 from ..turns._link import encode
-from ..turns._lookups import lookups_in
+from ._messages import Messages
 
-# In the result of a run's first step: the handler's waits that came before the run.
-AFTER = "after_waits"
-# In the step that says that a run has ended: what the handler had looked for in vain before the run.
-LACKED_STEPS, LACKED_REPLIES = "lacked_steps", "lacked_replies"
-REQUEST = "request"
+# The name that finds the steps of a turn's first run, if an earlier release has stored them without a name.
+DEFAULT_NAME = "default"
 
 
 class Run:
-    """One call of an adapter's `run`. Its numbered steps are named for `kind`, and hold objects.
+    """One call of an adapter's `run`. Its numbered steps are named for `kind`.
 
-    It retries a run that has raised if it has that one's name. `request` is a digest of the agent and
-    its input, if the adapter can tell agents apart.
+    It retries an earlier run of its name, if that one or a step around it has raised.
     """
 
-    def __init__(self, turn: Turn, kind: str, name: str | None, request: str | None = None) -> None:
-        self._turn, self._kind, self._name, self._request = turn, kind, name, request
-        self._scope = turn._enclosing_names()
-        # A step that is tried again has the same name, but another of these.
-        self._scope_ends = [turn._begun[step] for step in self._scope]
-        self._waits: set[str] = set()
-        self._after: set[str] = set(turn._waits).difference(*(run._waits for run in turn._runs))
-        # The steps that the attempt had begun when this run ended.
-        self._begun_at_end: set[str] | None = None
-        # If it has raised, the steps and the waits that began while it ran.
-        self._to_repeat: tuple[set[str], set[str]] | None = None
-        self._number: int = 0
-        self._results: int = 0
-        self._unstored: Callable[[], Awaitable[None]] | None = None
-        self._needs_name: bool = False
-        self._lacked = {
-            LACKED_STEPS: sorted(_lacked_in(turn.steps).difference(turn._begun)),
-            LACKED_REPLIES: sorted(_lacked_in(turn.replies)),
-        }
-        self.prefix: str
-        if failed := self._retried():
-            self._take_over(failed)
-        else:
-            self.prefix = self._next_prefix() if name is None else _prefix_of(name)
-        if self.step_name(1) in turn._steps:
-            self.mark()
+    def __init__(self, turn: Turn, kind: str, name: str) -> None:
+        limits.text("a run's name", name, 1)
+        self._turn, self._kind, self._results = turn, kind, 0
+        self._enclosing_steps = _enclosing_steps.get()
+        self._has_raised = False
+        # The steps and the waits that began while it ran, once it has ended.
+        self._begun: tuple[set[str], set[str]] = set(), set()
+        self.prefix = self._prefix_for(name)
+        # The handler may have passed another run's last text on, and this run's first must not run into it.
+        last = turn._attempt and turn._attempt.last_chunk
+        earlier = (run.messages for run in turn._runs.values())
+        self.messages: Messages = Messages(next((it for it in earlier if it.ends_with(last)), None))
+        if namesake := turn._runs.get(name):
+            namesake._hand_over(name)
         self._steps_before, self._waits_before = set(turn._begun), set(turn._waits)
-        turn._runs.append(self)
+        turn._runs[name] = self
 
-    async def __aenter__(self) -> Run:
+    def __enter__(self) -> Run:
         return self
 
-    async def __aexit__(self, error: type[BaseException] | None, *_: object) -> None:
-        turn = self._turn
-        if error is None:
-            await self._store_end()
-            self._begun_at_end = set(turn._begun)
-        elif error is not GeneratorExit:
-            self._to_repeat = set(turn._begun) - self._steps_before, set(turn._waits) - self._waits_before
+    def __exit__(self, error: type[BaseException] | None, *_: object) -> None:
+        self._has_raised = error not in (None, GeneratorExit)
+        self._begun = set(self._turn._begun) - self._steps_before, set(self._turn._waits) - self._waits_before
 
     def step_name(self, number: int) -> str:
         return f"{self._kind}-{self.prefix}{number}"
 
-    def mark(self) -> dict[str, Any]:
-        """The fields to store with each numbered step."""
-        if self._needs_name:
-            raise ValueError(
-                "a later attempt could take this run for another of the turn; give each a `name`"
-            )
-        return {AFTER: sorted(self._after)}
-
-    async def wait(self, name: str, prompt: Any, timeout: Duration | datetime) -> Any:
-        self._waits.add(name)
-        return await self._turn.wait(name, prompt, timeout=timeout)
-
     async def conceal(self, part: Part) -> Part:
-        """Leaves a tool's result to a step, so that handlers see it and readers do not."""
-        if part["type"] != "tool_result":
+        """Leaves a part's `result` to a step, so that handlers see it and readers do not."""
+        if "result" not in part:
             return part
         turn, result = self._turn, part["result"]
         while True:
             # An earlier attempt may have had other results, or these in another order.
             self._results += 1
             name = f"result-{self.prefix}{self._results}"
-            if name not in turn._begun and encode(turn._steps.get(name, result)) == encode(result):
+            if name not in turn._begun and encode(turn.steps.get(name, result)) == encode(result):
                 await turn.step(name, lambda: result)
                 return {**part, "result_step": name}
 
-    async def store_last(self, store: Callable[[], Awaitable[None]]) -> None:
-        """Has its last step stored. If that would make the next run need a name, it waits for a wait."""
-        if self._name is not None or self.step_name(1) in self._turn._steps:
-            await store()
-        else:
-            self._unstored = store
+    def _prefix_for(self, name: str) -> str:
+        """Earlier releases numbered the runs without a name, within the steps that they were inside of."""
+        turn, prefix = self._turn, _prefix_of(name)
+        scope = [step for step, ended in turn._begun.items() if ended in self._enclosing_steps]
+        unnamed = _prefix_of([*scope, 1]) if scope else "", _prefix_of([*scope, 2])
+        first, second, own = (f"{self._kind}-{it}1" in turn.steps for it in (*unnamed, prefix))
+        if own:
+            return prefix
+        if first and name == DEFAULT_NAME:
+            return unnamed[0]
+        if second or (first and DEFAULT_NAME not in turn._runs):
+            raise ValueError(
+                f"the turn has steps of a run without a name, whose tools the run {name!r} might repeat; "
+                f"the name {DEFAULT_NAME!r} continues the first such run"
+            )
+        return prefix
 
-    async def before_wait(self, name: str) -> None:
-        """After a wait of the handler's own, even a run that it has left unfinished may be skipped."""
-        if store := self._unstored:
-            # Going on without it would repeat the run after the reply, with another answer.
-            for run in self._turn._runs:
-                run.mark()
-            self._unstored = None
-            await store()
-        if not any(name in run._waits for run in self._turn._runs):
-            await self._store_end()
-
-    async def _store_end(self) -> None:
-        turn, name = self._turn, f"{self._kind}-{self.prefix}ended"
-        if self._number and self.step_name(1) in turn._steps and name not in turn._begun:
-            await turn.step(name, lambda: {**self._lacked, REQUEST: self._request})
-
-    def _siblings(self) -> list[Run]:
-        return [run for run in self._turn._runs if run._scope == self._scope]
-
-    def _retried(self) -> Run | None:
-        failed = (run for run in self._turn._runs if run._to_repeat and run._kind == self._kind)
-        return next((run for run in failed if self._name is not None and run._name == self._name), None)
-
-    def _take_over(self, failed: Run) -> None:
-        """Lets this run be given what the failed one has stored, as in a new attempt."""
-        assert failed._to_repeat
-        turn, (steps, waits) = self._turn, failed._to_repeat
-        self.prefix, self._number = failed.prefix, failed._number
-        self._after, self._needs_name = failed._after, failed._needs_name
-        turn._runs.remove(failed)
-        for step in steps.intersection(turn._steps):
+    def _hand_over(self, name: str) -> None:
+        """Lets a retry be given what this run has stored, as in a new attempt."""
+        turn, (steps, waits) = self._turn, self._begun
+        if not self._has_raised and set(self._enclosing_steps) <= set(turn._begun.values()):
+            raise ValueError(f"the turn has a run named {name!r} already; give each its own name")
+        for step in steps.intersection(turn.steps):
             turn._begun.pop(step, None)
-        for wait in waits.intersection(turn._replies):
+        for wait in waits.intersection(turn.replies):
             turn._waits.pop(wait, None)
-
-    def _next_prefix(self) -> str:
-        steps, earlier = self._turn._steps, self._siblings()
-        if earlier:
-            last, begun = earlier[-1], set(self._turn._begun)
-            self._number = max(run._number for run in earlier)
-            follows_only_a_step = last._after == self._after and last._begun_at_end != begun
-            self._needs_name = follows_only_a_step or not all(map(self._can_count, earlier))
-            if last._number and last.step_name(1) in steps:
-                self.mark()
-        # a6452b6b stored a turn's first run without a prefix or a mark, wherever that was.
-        is_first = not any(run._number for run in self._turn._runs)
-        if is_first and AFTER not in steps.get(f"{self._kind}-1", [AFTER]):
-            self._number = 1
-            return ""
-        while True:
-            self._number += 1
-            place = [*self._scope, self._number]
-            prefix = "" if place == [1] else _prefix_of(place)
-            stored = steps.get(f"{self._kind}-{prefix}1", {})
-            end = steps.get(f"{self._kind}-{prefix}ended")
-            if end is None or self._after.issubset(stored.get(AFTER, self._after)):
-                self._needs_name |= end is not None and self._may_have_skipped(end)
-                return prefix
-
-    def _may_have_skipped(self, end: dict[str, Any]) -> bool:
-        """Whether the handler has since found something that it lacked before the run with this end."""
-        if self._request is not None and self._request == end.get(REQUEST):
-            return False
-        sources = {LACKED_STEPS: self._turn.steps, LACKED_REPLIES: self._turn.replies}
-        return any(lookups_in(sources[kind]).get(name) for kind in sources for name in end.get(kind, []))
-
-    def _can_count(self, earlier: Run) -> bool:
-        """Whether a run has no name, and has ended with no failure that a later attempt may be spared."""
-        has_ended = earlier._begun_at_end is not None
-        return earlier._name is None and has_ended and earlier._scope_ends == self._scope_ends
 
 
 def _prefix_of(identity: object) -> str:
     return f"{hashlib.sha256(encode(identity)).hexdigest()[:16]}-"
-
-
-def _lacked_in(entries: dict[str, Any]) -> set[str]:
-    return {name for name, was_there in lookups_in(entries).items() if not was_there}

@@ -33,7 +33,11 @@ from agents import (
     StreamEvent,
     Tool,
     ToolApprovalItem,
+    ToolGuardrailFunctionOutput,
+    ToolOutputGuardrail,
+    ToolOutputGuardrailData,
     TResponseInputItem,
+    UserError,
 )
 from agents.run import DEFAULT_MAX_TURNS
 from agents.tool import invoke_function_tool
@@ -48,10 +52,11 @@ from pydantic_core import to_json
 
 from .._limits import Duration
 from ..turns import Part, Turn
-from ..turns._attempt import DEFAULT_WAIT
+from ..turns._attempt import DEFAULT_WAIT, log
 from ..turns._states import decode
-from . import _parts
+from . import _content, _parts
 from ._early_results import EarlyResults
+from ._messages import Messages
 from ._records import digest
 from ._runs import Run
 
@@ -60,68 +65,57 @@ __all__ = ["input_of", "run"]
 _TEXT_DELTAS = ("response.output_text.delta", "response.refusal.delta")
 _REASONING_DELTAS = ("response.reasoning_summary_text.delta", "response.reasoning_text.delta")
 _LOCAL_TOOLS = (ApplyPatchTool, ComputerTool, CustomTool, LocalShellTool)
+# The statuses with which a provider refuses a request's content.
+_BAD_INPUT = (400, 404, 413, 415, 422)
 # A tool is one step, with whatever models it calls.
 _is_in_tool = contextvars.ContextVar("is_in_tool", default=False)
 
 
 def input_of(turn: Turn) -> list[TResponseInputItem]:
-    """The turn's history and message, as a model's input. A message that is no string becomes JSON text."""
+    """The turn's history and message, as a model's input. Other values than content become text."""
     items: list[Any] = []
     for earlier in turn.history:
-        items.append({"role": "user", "content": _parts.as_text(earlier["content"])})
-        parts = _parts.for_model(earlier["parts"])
+        content, parts = _content.of_earlier_turn(earlier)
+        items.append({"role": "user", "content": _content.for_openai(content)})
         for pair in list(_parts.answered_calls(parts)):
             # The SDK merges calls that have one id, and some models reuse theirs. Others want 9 characters.
             id = digest(f"{earlier['id']}/{pair[0]}")[:9]
             for index in pair:
                 parts[index] = {**parts[index], "id": id}
-        items += (_item_of(part, earlier["status"] == "completed") for part in parts)
-    return [*items, {"role": "user", "content": _parts.as_text(turn.content)}]
+        items += (_item_of(part) for part in parts if not _parts.is_break(part))
+    return [*items, {"role": "user", "content": _content.for_openai(turn.content, is_current=True)}]
 
 
-def _item_of(part: Part, is_completed: bool) -> dict[str, Any]:
+def _item_of(part: Part) -> dict[str, Any]:
     if part["type"] == "text":
         return {"role": "assistant", "content": _parts.as_text(part["text"])}
     if part["type"] == "tool_result":
         return {
             "type": "function_call_output",
             "call_id": part["id"],
-            "output": _output_of(part["result"], is_completed),
+            "output": _content.for_openai(part["result"]),
         }
     arguments = _parts.as_text(part["arguments"])
     return {"type": "function_call", "call_id": part["id"], "name": part["name"], "arguments": arguments}
 
 
-def _output_of(result: Any, is_completed: bool) -> Any:
-    """A tool's images and files stay what they are, unless a model might refuse them in every later turn."""
-    text = _parts.as_text(result)
-    is_content = is_completed and isinstance(result, list) and result and all(map(_is_inline_content, result))
-    return decode(text) if is_content else text
-
-
-def _is_inline_content(item: Any) -> bool:
-    """A link or a file's id may expire."""
-    match item:
-        case {"type": "input_text", "text": str()} | {"type": "input_file", "file_data": str()}:
-            return True
-        case {"type": "input_image", "image_url": str(url)}:
-            return url.startswith("data:")
-    return False
-
-
-def _request_of(agent: Agent[Any], input: object) -> str | None:
-    """A digest of what a run asks for, unless only running the agent would tell."""
-    if callable(agent.instructions) or agent.prompt or agent.handoffs or agent.mcp_servers:
-        return None
-    tools = [tool.name for tool in agent.tools]
-    return digest(repr([agent.name, agent.instructions, tools, agent.output_type, input]))
+def _without_earlier_media(items: Any) -> Any:
+    """A model's input, without the images and files that come before the last message of the user."""
+    if isinstance(items, str):
+        return items
+    asked = max((index for index, item in enumerate(items) if item.get("role") == "user"), default=0)
+    earlier = [
+        item | {name: _content.without_media(item[name]) for name in ("content", "output") if name in item}
+        for item in items[:asked]
+    ]
+    return earlier + items[asked:]
 
 
 async def run(
     agent: Agent[Any],
     turn: Turn,
     *,
-    name: str | None = None,
+    name: str,
     input: str | list[TResponseInputItem] | None = None,
     context: Any = None,
     show_results: bool = False,
@@ -133,7 +127,7 @@ async def run(
     """Yields the agent's answer. The turn waits for a person at each call of a tool that `needs_approval`.
 
     Args:
-        name: Tells this run from the turn's others, if a later attempt may skip one of them.
+        name: Tells this run from the turn's others in every attempt, as a step's name does.
         input: By default `input_of(turn)`.
         context: What tools get as `ctx.context`. By default it is the turn.
         show_results: Lets every reader of the conversation see the tools' results.
@@ -141,19 +135,22 @@ async def run(
         run_config: This, `max_turns` and `hooks` go to the SDK's `Runner`.
     """
     start: Any = input_of(turn) if input is None else input
-    request = _request_of(agent, input) if context is None else None
     context = turn if context is None else context
-    async with Run(turn, "model", name, request) as own:
+    with Run(turn, "model", name) as own:
         steps = _Steps(turn, own)
         agent, config = steps.agent(agent), steps.config(run_config or RunConfig())
-        results = EarlyResults(hooks)
+        results, texts = EarlyResults(hooks, steps.note_shown), _Texts(own.messages)
         while True:
             result = Runner.run_streamed(agent, start, context, max_turns, results.hooks, config)
             results.stream = result
             try:
                 async for event in result.stream_events():
-                    if (chunk := _chunk_of(event)) and results.is_new(chunk):
-                        yield chunk if show_results or isinstance(chunk, str) else await own.conceal(chunk)
+                    if event.type == "raw_response_event":
+                        for part in texts.take(event.data):
+                            yield part["text"] if part == {"type": "text", "text": part["text"]} else part
+                    elif (call := _call_or_result_in(event)) and results.is_new(call):
+                        for part in own.messages.add(call):
+                            yield part if show_results else await own.conceal(part)
             except BaseException:
                 result.cancel()
                 raise
@@ -168,14 +165,36 @@ async def run(
                     start.reject(asked)
 
 
-def _chunk_of(event: StreamEvent) -> str | Part | None:
-    if event.type == "raw_response_event":
-        data: Any = event.data
-        if data.type in _TEXT_DELTAS:
-            return str(data.delta)
-        if data.type in _REASONING_DELTAS:
-            return _parts.reasoning(data.delta)
-    elif event.type == "run_item_stream_event":
+class _Texts:
+    """Makes parts of the deltas in models' responses."""
+
+    def __init__(self, messages: Messages) -> None:
+        self._messages = messages
+        # Chat Completions gives all items one id, so it takes this count to tell them apart.
+        self._responses = 0
+        self._reasoning: object = None
+
+    def take(self, event: Any) -> Iterator[Part]:
+        id = getattr(event, "item_id", None)
+        if event.type in _TEXT_DELTAS:
+            yield from self._messages.end(self._reasoning)
+            yield from self._messages.add({"type": "text", "text": event.delta}, (self._responses, id))
+        elif event.type in _REASONING_DELTAS:
+            piece = self._responses, id, event.type, getattr(event, "summary_index", None)
+            if piece != self._reasoning:
+                yield from self._messages.end(self._reasoning)
+            self._reasoning = piece
+            yield from self._messages.add(_parts.reasoning(event.delta), piece)
+        elif event.type == "response.output_item.done":
+            yield from self._messages.end(self._reasoning)
+            yield from self._messages.end((self._responses, getattr(event.item, "id", None)))
+        elif event.type == "response.completed":
+            self._responses += 1
+            yield from self._messages.end_all()
+
+
+def _call_or_result_in(event: StreamEvent) -> Part | None:
+    if event.type == "run_item_stream_event":
         item = _as_json(event.item.raw_item)
         if item.get("type") == "function_call":
             return _parts.tool_call(item["call_id"], item["name"], item["arguments"])
@@ -199,7 +218,7 @@ class _Steps:
     """Makes copies of the SDK's objects whose calls are steps of one turn."""
 
     def __init__(self, turn: Turn, run: Run) -> None:
-        self._turn, self._run, self._mark = turn, run, run.mark()
+        self._turn, self._run = turn, run
         self._responses = 0
         # After an approval, the SDK first asks for the tools of the last response again.
         self._is_resuming = False
@@ -207,6 +226,8 @@ class _Steps:
         self._agents: dict[int, tuple[Agent[Any], Agent[Any]]] = {}
         # The ids of the calls in the stored responses.
         self._calls: set[str] = set()
+        # The names of the tools whose results guardrails may replace.
+        self._guarded: set[str] = set()
 
     @property
     def _next_response(self) -> str:
@@ -218,12 +239,12 @@ class _Steps:
 
     def _stored_calls(self, number: int) -> list[dict[str, Any]]:
         """The calls of functions in a response, if that is stored."""
-        output = self._turn._steps.get(self._run.step_name(number), {}).get("output", [])
+        output = self._turn.steps.get(self._run.step_name(number), {}).get("output", [])
         return [item for item in output if item["type"] == "function_call"]
 
     def _used_tools(self, number: int) -> set[str]:
         """The names of the tools that a stored response has called, unless a call has yet to run."""
-        steps, calls = self._turn._steps, self._stored_calls(number)
+        steps, calls = self._turn.steps, self._stored_calls(number)
         has_gone_on = self._run.step_name(number + 1) in steps
         due = [it for it in calls if not has_gone_on and self._name_for("tool", it["call_id"]) not in steps]
         return {call["name"] for call in calls} - {call["name"] for call in due}
@@ -245,7 +266,9 @@ class _Steps:
                 for it in stepped.tools
                 if isinstance(it, FunctionTool) and it.name in used
             ]
-            return [*map(self._tool, [*tools, *former])]
+            dropped = used - {it.name for it in former} - {*map(_handoff_name, agent.handoffs)}
+            self._guarded.update(it.name for it in tools if getattr(it, "tool_output_guardrails", None))
+            return [*map(self._tool, [*tools, *former, *self._stand_ins(dropped, number)])]
 
         if id(agent) not in self._agents:
             stepped = agent.clone()
@@ -256,13 +279,38 @@ class _Steps:
             )
         return self._agents[id(agent)][1]
 
+    def _stand_ins(self, names: set[str], number: int) -> Iterator[FunctionTool]:
+        """Tools in the place of dropped ones, which give a stored response's calls their stored results."""
+        steps = self._turn.steps
+        # An earlier release has not stored which results the model got as they were.
+        guarded = steps.get(self._run.step_name(number), {}).get("guarded")
+        for name in sorted(names) if guarded is not None else []:
+            guardrail: ToolOutputGuardrail[Any] = ToolOutputGuardrail(self._show_as_before)
+            guardrails = [guardrail] if name in guarded else []
+            schema = {"type": "object", "properties": {}}
+            yield FunctionTool(name, "", schema, _refuse_call, tool_output_guardrails=guardrails)
+
+    def _show_as_before(self, data: ToolOutputGuardrailData) -> ToolGuardrailFunctionOutput:
+        name = self._name_for("shown", data.context.tool_call_id)
+        shown = self._turn.steps.get(name, {"text": "The tool's result is withheld."})
+        if "text" in shown:
+            return ToolGuardrailFunctionOutput.reject_content(shown["text"])
+        return ToolGuardrailFunctionOutput.allow()
+
+    async def note_shown(self, tool: FunctionTool, call_id: str, result: Any) -> None:
+        """Stores the verdict of a tool's guardrails, which are gone if a deploy drops the tool."""
+        steps, name = self._turn.steps, self._name_for("shown", call_id)
+        if tool.tool_output_guardrails and name not in steps:
+            is_whole = result == steps.get(self._name_for("tool", call_id))
+            await self._turn.step(name, lambda: {} if is_whole else {"text": str(result)})
+
     async def is_approved(self, request: ToolApprovalItem, timeout: Duration) -> bool:
         if request.call_id is None or request.call_id not in self._calls:
             # The next attempt would ask the model again, and might run another call than the approved one.
             raise RuntimeError(f"{request.name} needs approval inside an agent that is a tool; use a handoff")
         self._is_resuming = True
         prompt = _parts.tool_call(request.call_id, request.name or "", request.arguments or "")
-        reply = await self._run.wait(self._name_for("approval", request.call_id), prompt, timeout)
+        reply = await self._turn.wait(self._name_for("approval", request.call_id), prompt, timeout=timeout)
         return (reply.get("approved") if isinstance(reply, dict) else reply) is True
 
     def _handoff(self, target: Any) -> Any:
@@ -296,16 +344,16 @@ class _Steps:
                     _is_in_tool.reset(outside)
 
             name = self._name_for("tool", context.tool_call_id)
-            if name not in self._turn._steps and self._next_response in self._turn._steps:
+            if name not in self._turn.steps and self._next_response in self._turn.steps:
                 # An earlier attempt went on without it, as after a guardrail's refusal.
                 return "The tool was not run."
             return await self._turn.step(name, call)
 
         async def needs_approval(context: RunContextWrapper[Any], arguments: Any, call_id: str) -> bool:
             # What has been decided stands, even if the policy has changed since.
-            if self._name_for("approval", call_id) in self._turn._replies:
+            if self._name_for("approval", call_id) in self._turn.replies:
                 return True
-            if self._name_for("tool", call_id) in self._turn._steps:
+            if self._name_for("tool", call_id) in self._turn.steps:
                 return False
             # The SDK asks a person if a default or a coercion would change what the policy has seen.
             verdict = await evaluate_function_tool_approval(tool, context, _parts.as_text(arguments), call_id)
@@ -334,7 +382,7 @@ class _Steps:
 
         async def ask() -> Any:
             nonlocal completed
-            async for event in model.stream_response(*args, **options):
+            async for event in _stream(model, args, options):
                 if event.type == "response.completed":
                     completed = event
                 else:
@@ -344,7 +392,7 @@ class _Steps:
             if usage := completed.response.usage:
                 turn.add_usage(input_tokens=usage.input_tokens or 0, output_tokens=usage.output_tokens or 0)
             # These two only repeat the request.
-            return self._mark | completed.response.model_dump(
+            return {"guarded": sorted(self._guarded)} | completed.response.model_dump(
                 mode="json",
                 by_alias=True,
                 exclude_unset=True,
@@ -369,15 +417,41 @@ class _Steps:
         yield completed or ResponseCompletedEvent.construct(type="response.completed", response=response)
 
 
+async def _stream(model: Model, args: Any, options: Any) -> AsyncGenerator[Any, None]:
+    """Asks again without the earlier turns' images if the input is refused, or they would fail every turn."""
+    has_begun = False
+    try:
+        async for event in model.stream_response(*args, **options):
+            has_begun = True
+            yield event
+    except Exception as error:
+        is_refusal = isinstance(error, UserError) or getattr(error, "status_code", None) in _BAD_INPUT
+        instructions, items, *rest = args
+        if has_begun or not is_refusal or (fewer := _without_earlier_media(items)) == items:
+            raise
+        log.warning("a model has refused its input, and is asked again without earlier images: %s", error)
+        async for event in model.stream_response(instructions, fewer, *rest, **options):
+            yield event
+
+
+def _handoff_name(target: Any) -> str:
+    return target.tool_name if isinstance(target, Handoff) else Handoff.default_tool_name(target)
+
+
+async def _refuse_call(context: ToolContext[Any], _: str) -> None:
+    raise RuntimeError(f"the agent no longer has the tool {context.tool_name}")
+
+
 def _deltas_of(response: dict[str, Any]) -> Iterator[Any]:
     """Events with the text of a stored response."""
     for item in response["output"]:
+        place: dict[str, Any] = {"item_id": item.get("id")}
         if item["type"] == "message":
             for piece in item["content"]:
                 text = piece.get("text") or piece.get("refusal", "")
-                yield ResponseTextDeltaEvent.construct(type="response.output_text.delta", delta=text)
+                yield ResponseTextDeltaEvent.construct(type=_TEXT_DELTAS[0], delta=text, **place)
         elif item["type"] == "reasoning":
-            for piece in (item.get("summary") or []) + (item.get("content") or []):
+            for number, piece in enumerate((item.get("summary") or []) + (item.get("content") or [])):
                 yield ResponseReasoningSummaryTextDeltaEvent.construct(
-                    type="response.reasoning_summary_text.delta", delta=piece["text"]
+                    type=_REASONING_DELTAS[0], delta=piece["text"], summary_index=number, **place
                 )

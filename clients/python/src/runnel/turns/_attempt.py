@@ -16,7 +16,6 @@ from .. import _limits as limits
 from .. import _records as records
 from . import _tracing as tracing
 from ._link import Link, encode
-from ._lookups import NotingDict
 from ._states import Part, TurnState, decode, with_parts
 
 if TYPE_CHECKING:
@@ -48,6 +47,13 @@ class Fail(Exception):
     def __init__(self, message: str, code: str = "failed") -> None:
         super().__init__(message, code)
         self.message, self.code = message, code
+
+
+class Restart(BaseException):
+    """An adapter raises this to take back what it has yielded. The next attempt begins at once.
+
+    It is no `Exception`, so that a handler's own `except` does not take it for a failure.
+    """
 
 
 def _moment_of(end: limits.Duration | datetime) -> int:
@@ -93,18 +99,10 @@ class Turn:
     _storing: dict[str, tuple[asyncio.Future[None], Any]] = field(
         default_factory=dict, init=False, repr=False
     )
-    # The runs of agents that adapters have begun.
-    _runs: list[Run] = field(default_factory=list, init=False, repr=False)
+    # The runs of agents that adapters have begun, by their names.
+    _runs: dict[str, Run] = field(default_factory=dict, init=False, repr=False)
     # The waits that it has begun, each with the ends of the steps that it is inside of.
     _waits: dict[str, tuple[asyncio.Event, ...]] = field(default_factory=dict, init=False, repr=False)
-    # `steps` and `replies` for the library's own use, whose lookups are not the handler's.
-    _steps: dict[str, Any] = field(init=False, repr=False)
-    _replies: dict[str, Any] = field(init=False, repr=False)
-
-    def __post_init__(self) -> None:
-        self._steps, self._replies = self.steps, self.replies
-        if self._attempt:
-            self.steps, self.replies = NotingDict(self.steps), NotingDict(self.replies)
 
     def resume(self) -> str:
         """Keeps the answer so far, and returns its text. Call it before any `yield`."""
@@ -135,7 +133,7 @@ class Turn:
         ended = self._begun[name] = asyncio.Event()
         inside = _enclosing_steps.set((*_enclosing_steps.get(), ended))
         try:
-            if name not in self._steps and name not in self._storing:
+            if name not in self.steps and name not in self._storing:
                 await self._ask({"begin_step": name})
                 result = await value if inspect.isawaitable(value := function()) else value
                 storing = asyncio.ensure_future(self._ask({"end_step": {"name": name, "result": result}}))
@@ -143,10 +141,10 @@ class Turn:
                 storing.add_done_callback(lambda ended: ended.cancelled() or ended.exception())
                 # Every attempt gets the same, such as a list for a tuple, even if the original changes now.
                 self._storing[name] = storing, decode(encode(result).decode())
-            if name not in self._steps:
+            if name not in self.steps:
                 await asyncio.shield(self._storing[name][0])
-                self.steps[name] = self._steps[name] = self._storing.pop(name)[1]
-            return self._steps[name]
+                self.steps[name] = self._storing.pop(name)[1]
+            return self.steps[name]
         except BaseException as error:
             if isinstance(error, Exception):
                 self._storing.pop(name, None)
@@ -170,28 +168,22 @@ class Turn:
         if name in self._waits:
             raise ValueError(f"the turn has a wait named {name!r} already; give each its own name")
         self._waits[name] = _enclosing_steps.get()
-        if name not in self._replies:
+        if name not in self.replies:
             note = {"wait": {"wait": {"name": name, "prompt": prompt}, "until": _due_of(timeout)}}
             if self._attempt is None:
                 raise LookupError(f"this turn was made without a reply named {name!r}")
             for own in _enclosing_steps.get():
                 own.set()
-            await self._await_steps()
-            for run in list(self._runs):
-                await run.before_wait(name)
-            # More may have begun meanwhile.
+            # This lets the steps begin that `asyncio.gather` has been given beside the wait.
+            await asyncio.sleep(0)
             await self._await_steps()
             await self._ask(note)
             await asyncio.Event().wait()
-        return self._replies[name]
+        return self.replies[name]
 
     async def _await_steps(self) -> None:
         while running := [ended for ended in self._begun.values() if not ended.is_set()]:
             await running[0].wait()
-
-    def _enclosing_names(self) -> list[str]:
-        """Those of the steps that the running code is inside of."""
-        return [name for name, ended in self._begun.items() if ended in _enclosing_steps.get()]
 
     def _ask(self, note: object) -> Awaitable[None]:
         return self._attempt.note(note) if self._attempt else asyncio.sleep(0)
@@ -206,6 +198,7 @@ class Attempt:
         # Whether the core waits for the next chunk. Otherwise it will come for it.
         self.is_idle = True
         self._is_cancelled = False
+        self.last_chunk: str | Part | None = None
         link.engine.attempts[number] = self
         self.task = link.engine.loop.create_task(self._run(handler, described))
         # Not in the task, which may be cancelled before it starts.
@@ -235,6 +228,8 @@ class Attempt:
             return {"status": "completed"}
         except Postpone as postponement:
             return {"status": "postponed", "until": postponement._due}
+        except Restart:
+            return {"status": "postponed", "until": _due_of(0)}
         except Fail as failure:
             return _failed(failure.code, failure.message)
         except Exception:
@@ -247,7 +242,7 @@ class Attempt:
             async for chunk in chunks:
                 if self._is_cancelled:
                     return
-                is_urgent, self.is_idle = self.is_idle, False
+                is_urgent, self.is_idle, self.last_chunk = self.is_idle, False, chunk
                 engine.queue(records.chunk(number, encode(chunk)), is_urgent)
         finally:
             if close := getattr(chunks, "aclose", None):

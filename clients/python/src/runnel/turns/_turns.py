@@ -56,6 +56,7 @@ class Turns:
 
     def __init__(self, client: Client, topic: str, max_bytes: int = DEFAULT_MAX_BYTES) -> None:
         self._link = Link(client._engine, topic, limits.integer("max_bytes", max_bytes, 1))
+        self._client, self._topic = client, topic
         self._watched: weakref.WeakValueDictionary[str, Shared] = weakref.WeakValueDictionary()
         # The rules of the router that has opened it. They hold for AG-UI's route too.
         self._access: Access | None = None

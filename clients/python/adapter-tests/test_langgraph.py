@@ -1,0 +1,167 @@
+"""LangGraph and its own AG-UI adapter behind turns, with a checkpointer and a stand-in for the model."""
+
+from __future__ import annotations
+
+import asyncio
+import json
+import operator
+import uuid
+from collections.abc import AsyncIterator
+from typing import Annotated, Any
+
+import pytest
+from ag_ui_langgraph import LangGraphAgent
+from conftest import answering, latest, until
+from langchain.agents import create_agent
+from langchain_core.language_models import BaseChatModel
+from langchain_core.messages import AIMessage, AIMessageChunk
+from langchain_core.outputs import ChatGenerationChunk
+from langgraph.checkpoint.memory import InMemorySaver
+from langgraph.graph import START, MessagesState, StateGraph
+from langgraph.types import interrupt
+
+from runnel.adapters import ag_ui
+from runnel.turns import Handler, Turns, TurnState
+
+# The adapter calls methods that LangGraph has deprecated.
+pytestmark = pytest.mark.filterwarnings("ignore::DeprecationWarning")
+SECRET = "card 4111"
+
+
+class Model(BaseChatModel):
+    """Calls the tool that a message names, and answers any other with its text."""
+
+    prompts: list[list[Any]]
+    hangs: bool = False
+
+    @property
+    def _llm_type(self) -> str:
+        return "stand-in"
+
+    def bind_tools(self, *_: Any, **__: Any) -> Any:
+        return self
+
+    def _generate(self, *_: Any, **__: Any) -> Any:
+        raise NotImplementedError
+
+    async def _astream(self, messages: Any, *_: Any, **__: Any) -> AsyncIterator[ChatGenerationChunk]:
+        self.prompts.append([it.content for it in messages])
+        if (last := messages[-1]).content in ("look", "refund"):
+            yield ChatGenerationChunk(message=AIMessageChunk("Wait"))
+            for piece in (
+                {"name": last.content, "args": "", "id": uuid.uuid4().hex},
+                {"args": '{"order": 7}'},
+            ):
+                yield ChatGenerationChunk(message=AIMessageChunk("", tool_call_chunks=[piece | {"index": 0}]))
+        elif self.hangs:
+            await asyncio.Event().wait()
+        else:
+            yield ChatGenerationChunk(
+                message=AIMessageChunk("Done" if last.type == "tool" else f"re {last.text}")
+            )
+
+
+def handler_of(graph: Any, asks: bool = True, **options: Any) -> Handler:
+    def answer(turn: Any) -> Any:
+        agent = LangGraphAgent(name="shop", graph=graph, emit_interrupt_outcome=asks)
+        return ag_ui.run(agent.run, turn, name="shop", **options)
+
+    return answer
+
+
+class Shop:
+    def __init__(self) -> None:
+        def look(order: int) -> str:
+            """Looks an order up."""
+            return SECRET
+
+        def refund(order: int) -> str:
+            """Refunds an order."""
+            self.refunds.append(interrupt("May I?"))
+            return "refunded"
+
+        self.refunds: list[Any] = []
+        self.model = Model(prompts=[])
+        self.graph = create_agent(self.model, [look, refund], checkpointer=InMemorySaver())
+
+
+async def ask(turns: Turns, content: Any, status: str = "completed", **options: Any) -> TurnState:
+    return await latest(turns, id=await turns.send("c", content, **options), status=status)
+
+
+async def test_the_model_sees_its_branch_once_and_readers_see_no_result(turns: Turns) -> None:
+    shop = Shop()
+    async with answering(turns, handler_of(shop.graph)):
+        first = await ask(turns, "look")
+        assert (first["text"], first["attempt"]) == ("Wait\n\nDone", 1)
+        await ask(turns, "two")
+        await ask(turns, "three")
+        assert shop.model.prompts[-1] == ["look", "Wait", SECRET, "Done", "two", "re two", "three"]
+        assert (await ask(turns, "edited", parent=first["id"]))["text"] == "re edited"
+        assert shop.model.prompts[-1] == ["look", "Wait", SECRET, "Done", "edited"]
+    assert SECRET not in json.dumps(await turns.read("c"))
+
+
+async def test_an_approval_runs_once_and_a_stopped_one_does_not_return(turns: Turns) -> None:
+    shop = Shop()
+    async with answering(turns, handler_of(shop.graph)):
+        await ask(turns, "refund", "waiting")
+        await turns.stop("c")
+        await ask(turns, "never mind")
+        assert shop.model.prompts[-1] == ["refund", "Wait", "never mind"]
+        await turns.reply("c", (await ask(turns, "refund", "waiting"))["id"], "yes")
+        turn = await latest(turns, status="completed", text="Wait\n\nDone", attempt=2)
+        await ask(turns, "thanks")
+    assert [it["type"] for it in turn["parts"] if "id" in it] == ["tool_call", "tool_result"]
+    assert shop.refunds == ["yes"]
+    assert shop.model.prompts[-1][4:] == ["refund", "Wait", "refunded", "Done", "thanks"]
+
+
+async def test_a_takeover_leaves_the_model_nothing_of_the_dead_attempt(turns: Turns) -> None:
+    shop = Shop()
+    shop.model.hangs = True
+    async with answering(turns, handler_of(shop.graph)):
+        await turns.send("c", "look")
+        await until(lambda: len(shop.model.prompts) == 2)
+    shop.model.hangs = False
+    async with answering(turns, handler_of(shop.graph)):
+        await latest(turns, status="completed", text="Wait\n\nDone")
+    assert shop.model.prompts[-1] == ["look", "Wait", SECRET]
+
+
+async def test_an_interrupt_that_nobody_would_be_asked_about_fails_the_turn(
+    turns: Turns, caplog: pytest.LogCaptureFixture
+) -> None:
+    async with answering(turns, handler_of(Shop().graph, asks=False)):
+        await ask(turns, "refund", "failed")
+    assert "emit_interrupt_outcome=True" in caplog.text
+
+
+async def test_an_image_reaches_the_model(turns: Turns) -> None:
+    shop, source = Shop(), {"type": "data", "value": "AAAA", "mimeType": "image/png"}
+    async with answering(turns, handler_of(shop.graph)):
+        await ask(turns, [{"type": "image", "source": source}])
+        await ask(turns, "And?")
+    assert [prompt[0][0]["type"] for prompt in shop.model.prompts] == 2 * ["image_url"]
+
+
+async def test_a_turn_does_not_grow_with_its_history(turns: Turns) -> None:
+    async with answering(turns, handler_of(Shop().graph, show_results=True)):
+        sizes = [len(json.dumps((await ask(turns, "look"))["parts"])) for _ in range(3)]
+    assert len(set(sizes)) == 1
+
+
+class Cart(MessagesState):
+    cart: Annotated[list[str], operator.add]
+
+
+async def test_a_fixed_answer_arrives_and_the_state_follows_the_branch(turns: Turns) -> None:
+    def add(state: Cart) -> Any:
+        item = state["messages"][-1].text
+        return {"cart": [item], "messages": [AIMessage(" ".join([*state["cart"], item]))]}
+
+    graph = StateGraph(Cart).add_node("add", add).add_edge(START, "add").compile(InMemorySaver())
+    async with answering(turns, handler_of(graph)):
+        first = await ask(turns, "book")
+        assert (await ask(turns, "pen"))["text"] == "book pen"
+        assert (await ask(turns, "ink", parent=first["id"]))["text"] == "book ink"
