@@ -751,6 +751,30 @@ async def test_a_page_that_attaches_again_gets_the_right_state_or_an_error(
     assert (result["state"], result["messages"][-1]["content"]) == ({"items": [0, 1]}, {"items": [1]})
 
 
+async def test_an_earlier_turn_s_activity_gets_no_delta_twice(turns: Turns, page: FrontEnd) -> None:
+    async def answer(turn: Turn) -> AsyncIterator[Part]:
+        activity = {"messageId": "plan", "activityType": "plan"}
+        if turn.content == "Plan":
+            yield {"type": "ag_ui", "event": {"type": "ACTIVITY_SNAPSHOT", "content": {"a": []}, **activity}}
+            return
+        for number in (1, 2):
+            patch = [{"op": "add", "path": "/a/-", "value": number}]
+            yield {"type": "ag_ui", "event": {"type": "ACTIVITY_DELTA", "patch": patch, **activity}}
+            if number == 1:
+                await turn.wait("sure")
+
+    async with answering(turns, answer):
+        page.start(message="Plan")
+        await page.gets("result")
+        page.start(message="Go")
+        await page.gets("result")
+        page.start(resume=[{"interruptId": "id%2FGo/sure", "status": "resolved", "payload": True}])
+        assert ("activity", {"a": [1, 2]}) in await page.messages()
+    page.start()
+    assert (await page.gets("RUN_ERROR"))["code"] == "state_unknown"
+    assert ("activity", {"a": [1, 2]}) in await page.messages()
+
+
 async def test_a_repeated_resume_gets_the_state_of_the_next_wait(turns: Turns, page: FrontEnd) -> None:
     async def answer(turn: Turn) -> AsyncIterator[Part]:
         for amount in (10, 9000):

@@ -226,6 +226,15 @@ async def test_an_earlier_release_s_events_are_shown_unless_they_may_hold_a_resu
     assert SECRET not in str([stored, await turns.read("c", last=1)])
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the library hides those events")
+async def test_an_earlier_release_s_events_are_hidden_in_the_records_too(client: runnel.Client) -> None:
+    await Turns.open(client, "earlier-records")
+    for record in (Path(__file__).parent / "stored/34fe1255-events.jsonl").read_text().splitlines():
+        await client.send("c", record, topic="earlier-records")
+    records = [it.text async for it in client.replay("c", topic="earlier-records")]
+    assert SECRET not in str([it for it in records if not it.startswith('{"type":"step"')])
+
+
 async def test_a_waiting_turn_of_an_earlier_release_repeats_no_result() -> None:
     parts = [{"type": "ag_ui", "event": event("STATE_SNAPSHOT", snapshot={"messages": LOOKED})}]
     turn = Turn("c", "b", "hi", {}, [], 2, "", steps={"run-1": {"interrupts": [], "parts": parts}})

@@ -166,7 +166,7 @@ async def _stream(turns: Turns, conversation: str, run: _Run, checks: list[_Chec
     except HTTPException as error:
         yield _encode(core.RunErrorEvent(message=str(error.detail), code="forbidden"))
     except _StateUnknown:
-        why = "the answer has a STATE_DELTA, and the state that it starts from is not stored"
+        why = "the answer has a delta, and what that starts from is not stored"
         yield _encode(core.RunErrorEvent(message=why, code="state_unknown"))
 
 
@@ -179,6 +179,13 @@ def _changes_state(part: Part) -> bool:
         case {"type": "ag_ui", "event": {"type": "STATE_SNAPSHOT" | "STATE_DELTA"}}:
             return True
     return False
+
+
+def _activity_in(part: Part, kind: str) -> str | None:
+    match part:
+        case {"type": "ag_ui", "event": {"type": found, "messageId": str(id)}} if found == kind:
+            return id
+    return None
 
 
 class _Run:
@@ -196,7 +203,11 @@ class _Run:
         self._created_at: int | None = None
         # The type and the id of the message of text or reasoning that has not ended.
         self._open: tuple[str, str] | None = None
+        # The activities that the shown parts have begun. No snapshot takes back a delta to any other.
         self._activities: set[str] = set()
+        # Those deltas: how many are shown, and the ones that the client has had, if that is known.
+        self._outside_deltas = 0
+        self._had_outside: list[Part] | None = None
         # A state that the client may be taken back to, and the answer's changes of state that are in that.
         self.state: Any = {} if input.state is None else input.state
         self._applied: list[Part] = []
@@ -214,14 +225,19 @@ class _Run:
         """A client that answers a wait has had all that came before it. A repeat answers an earlier wait."""
         if turn and turn["wait"] and self._interrupt_id(turn["wait"]) in self._resumed:
             self._applied, self._is_state_known = list(filter(_changes_state, turn["parts"])), True
+            begun = {_activity_in(part, "ACTIVITY_SNAPSHOT") for part in turn["parts"]} | {None}
+            self._had_outside = [
+                it for it in turn["parts"] if _activity_in(it, "ACTIVITY_DELTA") not in begun
+            ]
 
     def note_latest(self, latest: list[TurnState]) -> None:
         self._latest = latest
 
     def may_have_had_changes(self, turn: TurnState) -> bool:
         """A client has had nothing of a turn that has begun since its request."""
-        if self._latest is not None:
-            self._is_state_known |= not self._latest or turn["parent"] == self._latest[0]["id"]
+        latest, self._latest = self._latest, None
+        if latest is not None and (not latest or turn["parent"] == latest[0]["id"]):
+            self._is_state_known, self._had_outside = True, []
         return not self._is_state_known
 
     def start_from(self, stored: bytes | None) -> None:
@@ -270,7 +286,7 @@ class _Run:
         if self._has_sent_change:
             yield core.StateSnapshotEvent(snapshot=self.state)
         self._shown, self._is_stale, self._activities = [], False, set()
-        self._changes, self._has_sent_change = 0, False
+        self._changes, self._outside_deltas, self._has_sent_change = 0, 0, False
         for part in parts:
             yield from self._add(part)
 
@@ -314,7 +330,7 @@ class _Run:
                 yield from self._change_state(part)
             case _ if part["type"] == "ag_ui":
                 # The library leaves out an event of an earlier release that may hold a tool's result.
-                if part["event"] is not None:
+                if part["event"] is not None and not self._has_had(part):
                     yield self._event_of(part)
             case _:
                 yield core.CustomEvent(name=part["type"], value=part)
@@ -330,6 +346,19 @@ class _Run:
                 yield from self._go_back()
         self._has_sent_change, self._must_go_back = True, False
         yield _ANY_EVENT.validate_python(part["event"])
+
+    def _has_had(self, part: Part) -> bool:
+        """Whether this is a delta to an earlier answer's activity, which the client has applied."""
+        if _activity_in(part, "ACTIVITY_DELTA") in (None, *self._activities):
+            return False
+        had, index = self._had_outside, self._outside_deltas
+        if had is None or had[index : index + 1] not in ([], [part]):
+            raise _StateUnknown
+        self._outside_deltas += 1
+        if index < len(had):
+            return True
+        had.append(part)
+        return False
 
     def _event_of(self, part: Part) -> core.BaseEvent:
         event = _ANY_EVENT.validate_python(part["event"])
