@@ -287,6 +287,8 @@ When you add an entry, add one line for it to the list where it belongs.
 - [1681](1681-when-shards-split.md) Leaders judge when a shard is outgrown, and a split stalls its channels for 140 to 270 ms.
 - [1780](1780-the-check-of-splits-and-backups.md) An independent check crossed splits with every other feature and fault, and found a shard that stopped for good.
 - [1960](1960-cold-history.md) Read messages move to a bucket. Nodes never delete there, and no two clusters share a pack.
+- [3460](3460-chained-keys.md) An extent's keys are chained over one compressed stream, so a cut is erased without the bucket.
+- [3461](3461-garbage-waits-30-days.md) A prune deletes only what the bucket has listed as garbage for 30 days, and no rule can stop every live clone.
 - [1990](1990-an-agent-from-the-docs-and-the-changed-tests.md) An agent built from the docs alone came through deploys and kills, and one changed test was refused.
 - [1880](1880-differences-of-the-description.md) Stamps let a description give its own differences, and a cluster can have 10,000 topics.
 - [1881](1881-limits-count-only-what-is-there.md) A topic's limits are counted only where it has channels.

@@ -56,6 +56,7 @@ pub use comparison::{ComparedReplica, ComparedShard, DifferingChannel, StoppedDi
 pub use draft::{BackupOptions, Taken};
 pub use error::Error;
 pub use online::{Progress, RunningCluster, back_up_cluster};
+pub use pack::{compressor, seal_blob};
 pub use plans::{Plans, RestoreOptions, plan};
 pub use prune::{Pruned, Retention, prune};
 pub use restore::{check_target, restore};

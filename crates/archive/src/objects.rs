@@ -318,6 +318,16 @@ impl Objects {
         RUNTIME.block_on(self.persist(folder, || self.list(folder)))
     }
 
+    /// Every file below a folder, with the time at which the storage says that it was written.
+    pub fn dates(&self, folder: &str) -> Result<BTreeMap<String, std::time::SystemTime>, Error> {
+        RUNTIME.block_on(self.persist(folder, || {
+            let files = self.store.list(Some(&folder.into()));
+            files
+                .map_ok(|file| (String::from(file.location), std::time::SystemTime::from(file.last_modified)))
+                .try_collect()
+        }))
+    }
+
     async fn list(&self, folder: &str) -> Answer<BTreeMap<String, u64>> {
         let files = self.store.list(Some(&folder.into()));
         files.map_ok(|file| (file.location.into(), file.size)).try_collect().await

@@ -42,10 +42,19 @@ pub fn compressor() -> Compressor<'static> {
 
 /// Compresses and encrypts. The key must be new.
 pub fn seal_blob(key: [u8; 16], plain: &[u8], compressor: &mut Compressor) -> Vec<u8> {
-    let mut bytes = compressor.compress(plain).expect("it makes room for the worst case");
+    encrypt(key, compressor.compress(plain).expect("it makes room for the worst case"))
+}
+
+/// Encrypts, and appends a tag. The key must be new.
+pub fn encrypt(key: [u8; 16], mut bytes: Vec<u8>) -> Vec<u8> {
     let sealed = cipher(key).seal_in_place_append_tag(nonce(), Aad::empty(), &mut bytes);
     sealed.expect("a blob is far below the cipher's limit");
     bytes
+}
+
+/// Undoes [`encrypt`] in place.
+pub fn decrypt(key: [u8; 16], sealed: &mut [u8]) -> Result<&mut [u8], &'static str> {
+    cipher(key).open_in_place(nonce(), Aad::empty(), sealed).map_err(|_| "fails its checksum")
 }
 
 /// Undoes [`seal_blob`], or says what is wrong with the blob's file.
@@ -54,9 +63,11 @@ pub fn open_blob(
     sealed: &[u8],
     decompressor: &mut Decompressor,
 ) -> Result<Vec<u8>, &'static str> {
-    let mut sealed = sealed.to_vec();
-    let bytes =
-        cipher(key).open_in_place(nonce(), Aad::empty(), &mut sealed).map_err(|_| "fails its checksum")?;
+    decompress(decrypt(key, &mut sealed.to_vec())?, decompressor)
+}
+
+/// Undoes what a [`compressor`] has done.
+pub fn decompress(bytes: &[u8], decompressor: &mut Decompressor) -> Result<Vec<u8>, &'static str> {
     let size = zstd::zstd_safe::get_frame_content_size(bytes).ok().flatten();
     let size = size.filter(|&size| size <= MAX_BLOB_BYTES);
     size.and_then(|size| decompressor.decompress(bytes, size as usize).ok()).ok_or("can't be decompressed")

@@ -6,8 +6,11 @@
 //! 3. Each replica adds the extent to its channel's record. From the next checkpoint on, its store treats those messages as gone.
 //! 4. A read that starts among them [gets their extents](Read::find_extents), and is passed to the bucket's threads.
 //!
-//! An extent is **cut** when its first messages have died and others live. Its key must stay, so the dead ones can't be erased until a
-//! pack has **resealed** the others under a new key. After a pass that has resealed all cut extents, the leader logs `Resealed`.
+//! An extent's keys are **chained**: each message's is the hash of the one before, and a record has only the oldest that it needs.
+//! So when an extent is **cut**, by the death of its first messages, each replica erases those by hashing, and needs no bucket.
+//!
+//! Formats 6 and 7 gave an extent a **single key**, which must stay while any of its messages lives. So a leader **reseals** all such
+//! extents with chained keys, and logs `Resealed` when none is left. Until then it takes no trim or `history` that would cut one.
 //!
 //! A failure at any step leaves at most a pack that no record names. No node deletes a pack. An operator's prune does, if no record
 //! names it and [none ever will](Summary::has_decided). `docs/operate/cold-history.md` is the operator's guide.
@@ -17,8 +20,9 @@ use std::ops::Range;
 use std::str::FromStr;
 
 use bytes::Bytes;
-use runnel_proto::ShardId;
 use runnel_proto::wire::Topic;
+use runnel_proto::{NEVER, ShardId};
+use sha2::{Digest, Sha256};
 
 use crate::channel::{Key, Record};
 use crate::codec::{Malformed, Put, Reader};
@@ -77,10 +81,17 @@ impl FromStr for PackId {
     }
 }
 
+/// Takes a message's key in an extent's chain. Gives the key of the next message, and the one that encrypts this message.
+pub fn derive_keys(key: [u8; 16]) -> [[u8; 16]; 2] {
+    let hash: [u8; 32] = Sha256::digest(key).into();
+    let halves = hash.as_chunks().0;
+    [halves[0], halves[1]]
+}
+
 /// Consecutive messages of one life in a pack.
 ///
 /// ```text
-/// extent  first | count | latest | stored bytes | shard | term | number | checksum (4) | offset | length | key (16)
+/// extent  (0 | erased)? | first | count | latest | stored bytes | shard | term | number | checksum (4) | offset | length | key (16)
 /// ```
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 pub struct ColdExtent {
@@ -99,6 +110,8 @@ pub struct ColdExtent {
     pub length: u32,
     /// Random. Only the channel's record has it, so erasing it there erases the extent.
     pub key: [u8; 16],
+    /// How many of its first messages `key` no longer opens. `None` if it has a single key.
+    pub erased: Option<u32>,
 }
 
 impl fmt::Debug for ColdExtent {
@@ -114,6 +127,25 @@ impl ColdExtent {
         self.first + u64::from(self.count) - 1
     }
 
+    /// Whether it is of format 6 or 7, and so can be erased only as a whole.
+    pub fn has_single_key(&self) -> bool {
+        self.erased.is_none()
+    }
+
+    /// The oldest message that its key opens.
+    pub fn first_readable(&self) -> u64 {
+        self.first + u64::from(self.erased.unwrap_or(0))
+    }
+
+    /// Moves a chained key on, so that it opens no message before `seq`. Says whether it has changed.
+    pub fn erase_before(&mut self, seq: u64) -> bool {
+        let steps = seq.min(self.last()).saturating_sub(self.first_readable()) as u32;
+        let Some(erased) = &mut self.erased else { return false };
+        *erased += steps;
+        self.key = (0..steps).fold(self.key, |key, _| derive_keys(key)[0]);
+        steps > 0
+    }
+
     /// Its bytes in the pack.
     pub fn range(&self) -> Range<u64> {
         self.offset.into()..u64::from(self.offset) + u64::from(self.length)
@@ -122,6 +154,10 @@ impl ColdExtent {
     pub fn encode(&self, out: &mut Vec<u8>) {
         let PackId { shard, term, number, checksum } = self.pack;
         let (count, stored_bytes) = (self.count.into(), self.stored_bytes.into());
+        if let Some(erased) = self.erased {
+            out.push(0);
+            out.number(erased);
+        }
         for number in [self.first, count, self.latest, stored_bytes, shard.0.into(), term, number] {
             out.number(number);
         }
@@ -132,8 +168,13 @@ impl ColdExtent {
     }
 
     pub fn decode(reader: &mut Reader) -> Result<ColdExtent, Malformed> {
+        let (erased, first) = match reader.number()? {
+            0 => (Some(reader.number()?), reader.number()?),
+            first => (None, first),
+        };
         let extent = ColdExtent {
-            first: reader.number()?,
+            erased,
+            first,
             count: reader.number()?,
             latest: reader.number()?,
             stored_bytes: reader.number()?,
@@ -147,8 +188,8 @@ impl ColdExtent {
             length: reader.number()?,
             key: reader.array()?,
         };
-        let has_messages =
-            extent.count > 0 && (1..u64::MAX - u64::from(extent.count)).contains(&extent.first);
+        let has_messages = extent.count > erased.unwrap_or(0)
+            && (1..u64::MAX - u64::from(extent.count)).contains(&extent.first);
         if has_messages { Ok(extent) } else { Err(Malformed) }
     }
 }
@@ -173,6 +214,19 @@ impl Summary {
     pub fn has_decided(&self, pack: PackId) -> bool {
         pack.term < self.term
             || self.last_pack.is_some_and(|it| pack.term == it.term && pack.number <= it.number)
+    }
+
+    /// Whether any of this shard's extents may [have a single key](ColdExtent::has_single_key).
+    pub fn may_have_single_keys(&self) -> bool {
+        self.has_cold && self.resealed_before != NEVER
+    }
+
+    /// Call for each extent that is logged. Once a leader has chained an extent's keys, no single key follows in the log.
+    pub fn note_extent(&mut self, extent: &ColdExtent) {
+        if !self.has_cold && !extent.has_single_key() {
+            self.resealed_before = NEVER;
+        }
+        self.has_cold = true;
     }
 
     /// For how long a topic's channels are quiet before their messages leave the disks, if they do. It only paces work.
@@ -216,7 +270,7 @@ impl OwnedKey {
 pub enum PackKind {
     /// Messages from the disk that are due.
     Move,
-    /// The living parts of cut extents.
+    /// Extents that have a single key.
     Reseal,
 }
 
@@ -244,8 +298,8 @@ pub struct Packed {
     pub last: Option<OwnedKey>,
     /// How many records it has looked at.
     pub records: u32,
-    /// Whether it has left a cut extent as it was.
-    pub has_left_cut: bool,
+    /// Whether a job that reseals has seen all of those records, and none had an extent with a single key.
+    pub are_all_chained: bool,
 }
 
 #[derive(Debug)]

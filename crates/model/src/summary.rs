@@ -127,7 +127,7 @@ pub struct Summary {
     pub has_cold: bool,
     #[prost(message, optional, tag = "71")]
     pub last_pack: Option<LastPack>,
-    /// No living extent has a message that died before this time.
+    /// No extent with a single key has a message that died before this time. It is `NEVER` once no such extent is left.
     #[prost(uint64, tag = "72")]
     pub resealed_before: LogTime,
 }

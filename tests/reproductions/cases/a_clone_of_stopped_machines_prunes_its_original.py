@@ -51,7 +51,7 @@ def make_pack() -> None:
 
 
 def prunes(*options: str) -> bool:
-    return bool(cluster.cli("cluster", "prune-bucket", *options).returncode == 0)
+    return bool(bucket.prune_twice(cluster.cli, *options).returncode == 0)
 
 
 run("topic create chat --history 90d --idle 90d", "topic set chat --remove-group default")

@@ -53,11 +53,12 @@ else:
     )
 require(ctypes.CDLL(None).unshare(CLONE_NEWNS | CLONE_NEWNET) == 0, "The clone got no namespaces.")
 sh(f"ip link set lo up && mount --make-rprivate / && mount --bind {data}-clone {data}")
-Bucket().objects = bucket.objects
+its_bucket = Bucket()
+its_bucket.objects = bucket.objects
 cluster.start(1)
 require(cluster.comes_to_rest(), "The clone did not start.")
 cluster.cli("channel", "delete", "c", "--topic", "chat", check=True)
-pruned = cluster.cli("cluster", "prune-bucket")
+pruned = its_bucket.prune_twice(cluster.cli)
 judge(
     packs <= bucket.packs(),
     f"The original has lost {len(packs - bucket.packs())} packs. The clone's prune said: {pruned.stdout}{pruned.stderr}",

@@ -40,12 +40,16 @@ sh(f"ln -f {data}/first-place {data}-clone/", check=False)
 original.send_signal(signal.SIGCONT)
 require(ctypes.CDLL(None).unshare(CLONE_NEWNS | CLONE_NEWNET) == 0, "The clone got no namespaces.")
 sh(f"ip link set lo up && mount --make-rprivate / && mount --bind {data}-clone {data}")
-Bucket().objects = bucket.objects
+its_bucket = Bucket()
+its_bucket.objects = bucket.objects
 cluster.start(1)
 require(cluster.comes_to_rest(), "The clone did not start.")
 if os.environ.get("CONTROL") != "1":
     cluster.cli("channel", "delete", "c", "--topic", "chat", check=True)
-pruned = cluster.cli("cluster", "prune-bucket")
+cluster.cli("cluster", "prune-bucket")
+# These seconds stand for the 30 days in which the original can notice the clone.
+time.sleep(10)
+pruned = its_bucket.prune_twice(cluster.cli)
 judge(
     packs <= bucket.packs(),
     f"The original has lost {len(packs - bucket.packs())} packs. The clone's prune said: {pruned.stdout}{pruned.stderr}",

@@ -11,7 +11,7 @@ import time
 
 import seaweed
 from cluster import BIN
-from verdict import judge, require, say
+from verdict import judge, require
 
 
 def cli(*words):
@@ -55,7 +55,10 @@ stop(node)
 node = serve(shutil.copytree("original", "copy"))
 require(not cli("channel", "delete", "alice", "-t", "chat").returncode, "The copy did not serve.")
 if not os.environ.get("CONTROL"):
-    say(cli("cluster", "prune-bucket").stdout)
+    # This bucket's dates can't be put forward, so it must not even list the pack.
+    pruned = cli("cluster", "prune-bucket")
+    if not pruned.returncode:
+        judge(False, f"The copy's prune has listed the original's pack: {pruned.stdout}")
 stop(node)
 
 serve("original")

@@ -47,7 +47,7 @@ go_on_with("copy")
 run("send", "drill", "hello", "--topic", "chat")
 if CONTROL:
     run("channel", "purge", "c", "--force")
-pruned = cluster.cli("cluster", "prune-bucket")
+pruned = bucket.prune_twice(cluster.cli)
 say(pruned.stdout.strip(), pruned.stderr.strip())
 
 go_on_with("data")

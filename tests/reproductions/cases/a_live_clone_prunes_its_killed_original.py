@@ -1,4 +1,4 @@
-"""A running node is cloned with its boot, and is killed at once. The clone deletes a channel and prunes.
+"""A running node is cloned with its boot, and is killed at once. The clone deletes a channel, and prunes for 31 days in which the original stays down.
 
 docs/operate/cold-history.md: no prune harms another cluster.
 """

@@ -1,7 +1,7 @@
-"""While one node is down, a conversation in the bucket has its first turn trimmed, and the bucket is pruned. The other two nodes are lost.
+"""While one node is down, a conversation in the bucket is deleted, and the bucket is pruned. The other two nodes are lost.
 
-docs/operate/disasters.md: a salvaged shard "has all that its remaining copy had received". That copy had received the second turn, which
-nobody has deleted or trimmed, so it must be read after the salvage.
+docs/operate/disasters.md: a salvaged shard "has all that its remaining copy had received". That copy had received the second turn, and
+not the deletion, so the turn must be read after the salvage.
 """
 
 # CONTROL=1 leaves out the prune.
@@ -41,8 +41,6 @@ async def main():
         turns = await Turns.open(client)
         serving = asyncio.create_task(turns.serve(answer))
         await turns.send("chat", "first")
-        await asyncio.sleep(4)
-        between = time.time() - 1
         await turns.send("chat", "second")
         await asyncio.sleep(2)
         serving.cancel()
@@ -52,15 +50,10 @@ async def main():
         await await_packs(1)
         cluster.kill(1)
         await asyncio.sleep(3)
-        require(await turns.trim("chat", time.time() - between) == 1, "The first turn was not trimmed.")
-        await await_packs(2)
+        await turns.delete("chat")
         if os.environ.get("CONTROL") != "1":
-            pruned = await asyncio.to_thread(cluster.cli, "cluster", "prune-bucket")
+            pruned = await asyncio.to_thread(bucket.prune_twice, cluster.cli, "--wait", "10s")
             say(pruned.stdout.strip(), pruned.stderr.strip())
-        require(
-            [turn["content"] for turn in await turns.read("chat")] == ["second"],
-            "The second turn is not read before the loss.",
-        )
 
     cluster.kill(2, 3)
     cluster.start(1)

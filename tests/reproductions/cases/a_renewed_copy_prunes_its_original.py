@@ -51,7 +51,7 @@ for node in cluster.ids[: 2 if CONTROL else 3]:
     time.sleep(3)
     require(cluster.comes_to_rest(), f"Node {node} was not rebuilt.")
 run("channel", "purge", "c", "--force")
-pruned = cluster.cli("cluster", "prune-bucket")
+pruned = bucket.prune_twice(cluster.cli)
 say(pruned.stdout.strip(), pruned.stderr.strip())
 cluster.kill(*cluster.ids, sig=signal.SIGTERM)
 

@@ -31,5 +31,5 @@ bucket.interfere = lambda request: False
 cluster.start(1)
 require(cluster.comes_to_rest(), "The node did not start again.")
 cluster.cli("channel", "delete", "c", "--topic", "chat", check=True)
-pruned = cluster.cli("cluster", "prune-bucket")
+pruned = bucket.prune_twice(cluster.cli)
 judge(not bucket.packs(), f"The prune said: {pruned.stdout}{pruned.stderr}")

@@ -3,11 +3,14 @@
 import http.server
 import os
 import re
+import subprocess
 import threading
+import time
 import urllib.parse
 from collections.abc import Callable, Mapping
 
 PORT = 9000
+DAY = 86_400
 
 
 class Bucket(http.server.ThreadingHTTPServer):
@@ -18,6 +21,9 @@ class Bucket(http.server.ThreadingHTTPServer):
     def __init__(self) -> None:
         super().__init__(("127.0.0.1", PORT), Request)
         self.objects: dict[str, bytes] = {}
+        # When each object was written, by a clock that is `ahead` by so many seconds.
+        self.dates: dict[str, float] = {}
+        self.ahead = 0.0
         # While this is set, every request gets this status and body.
         self.failure: tuple[int, bytes] | None = None
         # This sees each request first. If it gives a true value, the bucket does nothing more.
@@ -35,6 +41,14 @@ class Bucket(http.server.ThreadingHTTPServer):
     def packs(self) -> set[str]:
         """The keys of the packs of cold history."""
         return {key for key in list(self.objects) if key.endswith(".cold")}
+
+    def prune_twice(
+        self, cli: Callable[..., subprocess.CompletedProcess[str]], *options: str, days: int = 31
+    ) -> subprocess.CompletedProcess[str]:
+        """Prunes, which lists the garbage, and again so many days later by the bucket's dates. Gives the second result."""
+        cli("cluster", "prune-bucket", *options)
+        self.ahead += days * DAY
+        return cli("cluster", "prune-bucket", *options)
 
     def handle_error(self, request: object, client_address: object) -> None:
         """Keeps quiet, since clients are killed and give up in the middle of requests."""
@@ -79,6 +93,7 @@ class Request(http.server.BaseHTTPRequestHandler):
     do_GET = do_HEAD = do_PUT = do_POST = handle_request
 
     def put_object(self) -> None:
+        self.server.dates[self.key] = time.time() + self.server.ahead
         if not self.headers["If-None-Match"]:
             self.server.objects[self.key] = self.body
             self.answer(200)
@@ -103,7 +118,8 @@ class Request(http.server.BaseHTTPRequestHandler):
             if "delimiter" in self.query and (end := key.find("/", len(prefix))) >= 0:
                 entries.add(f"<CommonPrefixes><Prefix>{key[: end + 1]}</Prefix></CommonPrefixes>")
             else:
-                modified = "<LastModified>2027-01-01T00:00:00Z</LastModified>"
+                date = time.strftime("%Y-%m-%dT%H:%M:%SZ", time.gmtime(self.server.dates.get(key)))
+                modified = f"<LastModified>{date}</LastModified>"
                 entries.add(f"<Contents><Key>{key}</Key><Size>{len(body)}</Size>{modified}</Contents>")
         self.answer(200, f"<ListBucketResult>{''.join(sorted(entries))}</ListBucketResult>".encode())
 

@@ -10,7 +10,12 @@ use runnel_model::cold::{ColdExtent, PackId};
 /// What an entry takes beside its messages.
 const ENTRY_BYTES: usize = 256;
 
-type Place = (PackId, u32);
+/// An extent's pack and offset, and the oldest message that its key opens.
+type Place = (PackId, u32, u64);
+
+fn place(extent: &ColdExtent) -> Place {
+    (extent.pack, extent.offset, extent.first_readable())
+}
 
 /// Decrypted and decompressed extents. The oldest go first.
 pub struct ExtentCache {
@@ -31,12 +36,11 @@ impl ExtentCache {
     }
 
     pub(super) fn get(&self, extent: &ColdExtent) -> Option<Bytes> {
-        self.entries.lock().by_place.get(&(extent.pack, extent.offset)).cloned()
+        self.entries.lock().by_place.get(&place(extent)).cloned()
     }
 
     pub(super) fn insert(&self, extent: &ColdExtent, messages: Bytes) {
-        let (place, Entries { by_place, by_age, bytes }) =
-            ((extent.pack, extent.offset), &mut *self.entries.lock());
+        let (place, Entries { by_place, by_age, bytes }) = (place(extent), &mut *self.entries.lock());
         if let Entry::Vacant(entry) = by_place.entry(place) {
             *bytes += messages.len() + ENTRY_BYTES;
             entry.insert(messages);

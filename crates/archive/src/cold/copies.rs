@@ -13,8 +13,9 @@ use runnel_model::cold::{ColdExtent, PackId};
 use runnel_model::summary::Summary;
 use runnel_proto::wire::Cluster;
 
-use super::fetching::open_extent;
+use super::chain::open_extent;
 use super::folder::{open_objects, try_bucket};
+use super::referrers::RESTORED;
 use crate::draft::Draft;
 use crate::format::{Channel, File, Plan, ShardManifest};
 use crate::objects::Objects;
@@ -225,6 +226,7 @@ pub fn restore_packs(archive: &Archive, selection: &Selection, plan: &Plan) -> R
     };
     // No cluster will ever have this id.
     with_threads(READING_THREADS, || {
+        folder.put(RESTORED, Vec::new())?;
         selection.backup.shards.par_iter().with_max_len(1).try_for_each(restore_shard)
     })
     .inspect_err(|_: &Error| _ = folder.remove_folder(""))

@@ -11,11 +11,9 @@ use runnel_model::message::Stored;
 use runnel_model::storage::{Missing, Read};
 use runnel_proto::limits::window_cost;
 use runnel_store::Store;
-use zstd::bulk::Decompressor;
 
 use super::{Bucket, ExtentCache};
 use crate::Error;
-use crate::pack::open_blob;
 
 /// The most extents that one read has requests for at once.
 pub const CONCURRENT_EXTENTS: usize = 16;
@@ -59,13 +57,7 @@ fn next_extents(read: &Read) -> Vec<ColdExtent> {
     read.cold.iter().take(CONCURRENT_EXTENTS).take_while(is_wanted).copied().collect()
 }
 
-/// Checks, decrypts and decompresses an extent.
-pub fn open_extent(extent: &ColdExtent, sealed: &[u8]) -> Result<Bytes, Error> {
-    let opened = open_blob(extent.key, sealed, &mut Decompressor::default());
-    opened.map(Bytes::from).map_err(|why| Error::damaged(Path::new(&extent.pack.to_string()), why))
-}
-
-pub fn malformed(extent: &ColdExtent) -> Error {
+fn malformed(extent: &ColdExtent) -> Error {
     Error::damaged(Path::new(&extent.pack.to_string()), "has an extent that can't be decoded")
 }
 
@@ -76,7 +68,10 @@ enum Wants {
 
 fn take(read: &mut Read, extent: &ColdExtent, messages: &Bytes) -> Result<Wants, Malformed> {
     let mut reader = Reader(messages);
-    for seq in extent.first..=extent.last().min(read.last) {
+    if read.first.seq < extent.first_readable() {
+        return Err(Malformed);
+    }
+    for seq in extent.first_readable()..=extent.last().min(read.last) {
         let (time, content) = Messages::take(&mut reader)?;
         if seq < read.first.seq {
             continue;
@@ -103,6 +98,8 @@ fn take(read: &mut Read, extent: &ColdExtent, messages: &Bytes) -> Result<Wants,
 pub fn judge_absence(read: &Read, store: &Store) -> Missing {
     let record =
         store.read_space(read.space).and_then(|it| it.record(Key { topic: read.topic, name: &read.name }));
-    let is_needed = record.is_some_and(|it| it.cold_extents().any(|extent| extent == read.cold[0]));
+    let is_same =
+        |extent: ColdExtent| (extent.pack, extent.offset) == (read.cold[0].pack, read.cold[0].offset);
+    let is_needed = record.is_some_and(|it| it.cold_extents().any(is_same));
     if is_needed { Missing::Lost } else { Missing::Bucket }
 }

@@ -18,8 +18,6 @@ pub(super) const MARKS: &str = "marks/";
 pub const MARK_CHECK_GAP: Duration = Duration::from_millis(2_500);
 /// The counter of a node's checks.
 pub const MARK_CHECKS: &str = "bucket_checks";
-/// After so many checks by a new process, a copy that is running has had 10 s to notice it.
-pub(super) const CHECKS_BEFORE_A_PRUNE: u64 = 5;
 /// A mark is renewed at least once in so many checks, so that a snapshot of a running machine soon lacks it.
 const CHECKS_PER_MARK: u64 = 24;
 

@@ -1,20 +1,26 @@
 //! All that touches the bucket of [cold history](runnel_model::cold).
 //!
 //! ```text
-//! BUCKET/CLUSTER/SHARD-TERM-NUMBER-CHECKSUM.cold    a pack: blobs, each of an extent, as in a backup's pack
+//! BUCKET/CLUSTER/SHARD-TERM-NUMBER-CHECKSUM.cold    a pack: extents, one after another
 //! BUCKET/CLUSTER/folders/FIRST_PLACE-PLACE          empty: this copy of a data folder is the one that counts
 //! BUCKET/CLUSTER/folders/powered-on-TIME            empty: so are the machines that started then, after all had been off
 //! BUCKET/CLUSTER/marks/DISK                         which process has last run on a data folder, or on a copy of it
 //! BUCKET/CLUSTER/copied                             two copies of the cluster have run, so neither may prune
+//! BUCKET/CLUSTER/restored                           empty: a restore has made this folder, so no data folder is older
+//! BUCKET/CLUSTER/garbage/PACK.listed                empty: no record has named that pack since this object's date
+//! BUCKET/CLUSTER/last-prune                         its date is the present, for a prune that is running
 //! ```
 //!
 //! A cluster uses only the folder with its own id. A backup has copies of the packs, and a restore copies those to the new cluster's
 //! folder. So whether a pack is needed depends on one cluster alone.
 
 mod cache;
+mod chain;
+mod compression;
 mod copies;
 mod fetching;
 mod folder;
+mod garbage;
 mod marks;
 mod packing;
 mod pruning;
@@ -26,8 +32,8 @@ use runnel_model::storage::{Done, JobId, Missing};
 use runnel_store::Store;
 
 pub use self::cache::ExtentCache;
+pub use self::chain::open_extent;
 pub(crate) use self::copies::{PackCopies, check_copies, restore_packs};
-pub use self::fetching::open_extent;
 #[cfg(test)]
 pub(crate) use self::folder::read_extent;
 pub use self::folder::{ColdFolder, try_bucket};

@@ -11,14 +11,12 @@ use runnel_model::codec::Reader;
 use runnel_model::cold::{ColdExtent, NewExtent, OwnedKey, PackId, PackKind, PackOrder, Packed, turns_cold};
 use runnel_model::ids::{LogTime, TopicId};
 use runnel_model::message::Stored;
-use runnel_proto::Position;
 use runnel_proto::wire::Topic;
 use runnel_store::{SpaceReader, Store};
-use zstd::bulk::Compressor;
 
+use super::chain::Sealer;
 use super::{Bucket, fetching};
 use crate::Error;
-use crate::pack::{compressor, seal_blob};
 
 /// A pack ends once it has the size of so many whole extents, or so many extents, or so many records have been looked at.
 const WHOLE_EXTENTS_PER_PACK: usize = 16;
@@ -41,16 +39,16 @@ pub fn pack(
     passed_over: &mut Vec<Error>,
 ) -> Result<Packed, Error> {
     let Some(reader) = store.read_space(order.space) else {
-        return Ok(Packed { has_left_cut: order.kind == PackKind::Reseal, ..Packed::default() });
+        return Ok(Packed::default());
     };
-    let writer =
-        PackWriter { bucket, compressor: compressor(), bytes: Vec::new(), packed: Packed::default() };
-    let mut packer = Packer { order, reader, writer, cut: Vec::new() };
+    let writer = PackWriter { bucket, sealer: None, bytes: Vec::new(), packed: Packed::default() };
+    let mut packer = Packer { order, reader, writer, to_reseal: Vec::new() };
     packer.writer.packed.last = packer.fill()?;
     // The bucket may hang, and the checkpoint keeps old tables of the index.
-    let Packer { reader, mut writer, cut, .. } = packer;
+    let Packer { reader, mut writer, to_reseal, .. } = packer;
     drop(reader);
-    writer.reseal(cut, order, passed_over);
+    writer.packed.are_all_chained = to_reseal.is_empty();
+    writer.reseal(to_reseal, order, passed_over);
     writer.upload(order.pack)
 }
 
@@ -58,69 +56,48 @@ struct Packer<'a> {
     order: &'a PackOrder,
     reader: SpaceReader,
     writer: PackWriter<'a>,
-    cut: Vec<CutExtent>,
-}
-
-/// An extent that is to be resealed.
-struct CutExtent {
-    channel: OwnedKey,
-    /// Its oldest living message.
-    first_alive: Position,
-    extent: ColdExtent,
-}
-
-impl CutExtent {
-    fn living_part(&self, messages: &[u8], now: LogTime) -> Result<Draft, Error> {
-        let (mut reader, mut draft) =
-            (Reader(messages), Draft::new(&self.channel, self.first_alive.seq, now));
-        for seq in self.extent.first..=self.extent.last() {
-            let (time, content) =
-                Messages::take(&mut reader).map_err(|_| fetching::malformed(&self.extent))?;
-            if seq >= self.first_alive.seq {
-                draft.push(time, content);
-            }
-        }
-        Ok(draft)
-    }
+    /// Extents with a single key.
+    to_reseal: Vec<NewExtent>,
 }
 
 struct PackWriter<'a> {
     bucket: &'a dyn Bucket,
-    compressor: Compressor<'static>,
+    /// Most jobs find nothing to pack, and need none.
+    sealer: Option<Sealer>,
     bytes: Vec<u8>,
     packed: Packed,
 }
 
 impl PackWriter<'_> {
-    fn add(&mut self, channel: &OwnedKey, life: u64, draft: Draft) -> ColdExtent {
+    /// Takes an extent that has yet to get its place and its key.
+    fn add(&mut self, new: NewExtent, messages: &[u8]) -> ColdExtent {
         let key = self.bucket.new_key();
-        let sealed = seal_blob(key, &draft.messages, &mut self.compressor);
-        let extent =
-            ColdExtent { offset: self.bytes.len() as u32, length: sealed.len() as u32, key, ..draft.extent };
+        let sealed = self.sealer.get_or_insert_with(Sealer::new).seal(key, messages);
+        let (offset, length) = (self.bytes.len() as u32, sealed.len() as u32);
+        let extent = ColdExtent { offset, length, key, erased: Some(0), ..new.extent };
         self.bytes.extend_from_slice(&sealed);
-        self.packed.extents.push(NewExtent { channel: channel.clone(), life, extent });
+        self.packed.extents.push(NewExtent { extent, ..new });
         extent
     }
 
-    fn reseal(&mut self, mut cut: Vec<CutExtent>, order: &PackOrder, passed_over: &mut Vec<Error>) {
-        while !cut.is_empty() {
+    fn reseal(&mut self, mut left: Vec<NewExtent>, order: &PackOrder, passed_over: &mut Vec<Error>) {
+        while !left.is_empty() {
             // They share the link and one limit of time, so together they are no larger than one whole extent.
             let mut bytes = 0;
-            let fitting = cut.iter().take(fetching::CONCURRENT_EXTENTS).take_while(|it| {
+            let fitting = left.iter().take(fetching::CONCURRENT_EXTENTS).take_while(|it| {
                 bytes += it.extent.length as usize;
                 bytes <= order.extent_bytes
             });
-            let batch = Vec::from_iter(cut.drain(..fitting.count().max(1)));
+            let batch = Vec::from_iter(left.drain(..fitting.count().max(1)));
             let fetched = self.bucket.get(&Vec::from_iter(batch.iter().map(|it| it.extent)));
-            for (old, messages) in batch.iter().zip(fetched) {
-                match messages.and_then(|messages| old.living_part(&messages, order.now)) {
-                    Ok(draft) => _ = self.add(&old.channel, old.first_alive.life, draft),
+            for (old, messages) in batch.into_iter().zip(fetched) {
+                match messages {
+                    Ok(messages) => _ = self.add(old, &messages),
                     Err(error) => {
                         // Each further request to a pack that hangs would take its whole time.
                         if !matches!(error, Error::Damaged { .. }) {
-                            cut.retain(|other| other.extent.pack != old.extent.pack);
+                            left.retain(|other| other.extent.pack != old.extent.pack);
                         }
-                        self.packed.has_left_cut = true;
                         passed_over.push(error);
                     }
                 }
@@ -217,29 +194,33 @@ impl Packer<'_> {
 
     /// The size that the pack will have at most.
     fn bytes(&self) -> usize {
-        self.writer.bytes.len() + self.cut.iter().map(|it| it.extent.length as usize).sum::<usize>()
+        self.writer.bytes.len() + self.to_reseal.iter().map(|it| it.extent.length as usize).sum::<usize>()
     }
 
     fn is_full(&self) -> bool {
         self.bytes() >= WHOLE_EXTENTS_PER_PACK * self.order.extent_bytes
             || self.writer.packed.extents.len() >= MAX_EXTENTS_PER_PACK
-            || self.cut.len() >= MAX_RESEALED_PER_PACK
+            || self.to_reseal.len() >= MAX_RESEALED_PER_PACK
             || self.writer.bucket.is_closed()
     }
 
     /// Gives false if the pack is full, so that the channel may have more.
     fn add_channel(&mut self, channel: &OwnedKey, mut record: Record) -> Result<bool, Error> {
         if self.order.kind == PackKind::Reseal {
-            let Some(extent) = record.cut_extent() else { return Ok(true) };
-            let (fits, first_alive) = (!self.is_full(), record.position(record.first()));
-            self.cut.extend(fits.then(|| CutExtent { channel: channel.clone(), first_alive, extent }));
-            return Ok(fits);
+            for (at, extent) in record.cold_extents().filter(ColdExtent::has_single_key).enumerate() {
+                // This checkpoint may not show the pack yet when the next is made, so a later pass takes the channel's rest.
+                if self.is_full() {
+                    return Ok(at > 0);
+                }
+                self.to_reseal.push(NewExtent { channel: channel.clone(), life: record.life, extent });
+            }
+            return Ok(true);
         }
-        self.writer.packed.has_left_cut |= record.cut_extent().is_some();
         while !self.is_full()
             && let Some(next) = self.next_extent(channel, &record)?
         {
-            let extent = self.writer.add(channel, record.life, next);
+            let new = NewExtent { channel: channel.clone(), life: record.life, extent: next.extent };
+            let extent = self.writer.add(new, &next.messages);
             assert!(record.archive(record.life, extent), "it was made from this record");
         }
         Ok(!self.is_full())

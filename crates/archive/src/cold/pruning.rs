@@ -1,7 +1,8 @@
 //! Deletes the packs that no channel needs.
 //!
-//! An extent is never moved to an older pack, and what has died stays dead. So a pack can go once its shard has logged all of
-//! its extents that it ever will, and no record of any shard names it, [on any replica](super::referrers). No clock takes part.
+//! An extent is never moved to an older pack, and what has died stays dead. So a pack is garbage once its shard has logged all of
+//! its extents that it ever will, and no record of any shard names it, [on any replica](super::referrers).
+//! It is deleted when it has been [listed](super::garbage) as such for 30 days.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -14,6 +15,7 @@ use runnel_model::summary::Summary;
 use runnel_proto::ShardId;
 
 use super::folder::open_objects;
+use super::garbage::GarbageList;
 use super::marks::COPIED;
 use super::referrers::{await_replicas, claim_folders, refuse_copies};
 use crate::cut::ClusterCut;
@@ -63,6 +65,9 @@ pub struct PruneBucketOptions {
 pub struct PrunedPacks {
     pub packs: usize,
     pub bytes: u64,
+    /// Garbage that has not been listed for long enough.
+    pub waiting_packs: usize,
+    pub waiting_bytes: u64,
     pub kept_packs: usize,
     pub kept_bytes: u64,
 }
@@ -81,25 +86,29 @@ pub fn prune_bucket(mut source: RunningCluster, options: PruneBucketOptions) -> 
     if source.description.cold_folder() != Some(address) {
         return Err(Error::Unavailable("another cluster has answered at the same addresses".into()));
     }
-    let (mut pruned, mut garbage) = (PrunedPacks::default(), Vec::new());
-    for (name, bytes) in &objects.sizes("")? {
+    let list = GarbageList::read(&objects, options.is_dry_run)?;
+    let (mut pruned, mut due, mut waiting) = (PrunedPacks::default(), Vec::new(), BTreeSet::new());
+    for (name, bytes) in objects.sizes("")? {
         // Another cluster's bucket may lie below this folder.
-        match name.parse().ok().filter(|pack: &PackId| pack.to_string() == *name) {
-            Some(pack) if census.is_garbage(pack) => {
-                (pruned.packs, pruned.bytes) = (pruned.packs + 1, pruned.bytes + bytes);
-                garbage.push(name.clone());
+        let (packs, sum) = match name.parse().ok().filter(|pack: &PackId| pack.to_string() == name) {
+            None => continue,
+            Some(pack) if !census.is_garbage(pack) => (&mut pruned.kept_packs, &mut pruned.kept_bytes),
+            Some(_) if list.is_due(&name) => {
+                due.push(name);
+                (&mut pruned.packs, &mut pruned.bytes)
             }
             Some(_) => {
-                (pruned.kept_packs, pruned.kept_bytes) = (pruned.kept_packs + 1, pruned.kept_bytes + bytes)
+                waiting.insert(name);
+                (&mut pruned.waiting_packs, &mut pruned.waiting_bytes)
             }
-            None => {}
-        }
+        };
+        (*packs, *sum) = (*packs + 1, *sum + bytes);
     }
     if options.is_dry_run {
         return Ok(pruned);
     }
-    // With nothing to delete, it only keeps the claims up to date if it can.
-    let is_idle = garbage.is_empty() && !options.abandons_other_copies;
+    // With no garbage, it only keeps the claims up to date if it can.
+    let is_idle = due.is_empty() && waiting.is_empty() && !options.abandons_other_copies;
     if is_idle {
         source.patience = Duration::ZERO;
     }
@@ -112,8 +121,9 @@ pub fn prune_bucket(mut source: RunningCluster, options: PruneBucketOptions) -> 
     });
     if !is_idle || nodes.is_ok() {
         claim_folders(&nodes?, &files, &objects)?;
-        garbage.extend(files.contains_key(COPIED).then(|| COPIED.into()));
-        objects.remove(garbage)?;
+        objects.remove(due)?;
+        list.replace(&waiting, &objects)?;
+        objects.remove(Vec::from_iter(files.contains_key(COPIED).then(|| COPIED.into())))?;
     }
     Ok(pruned)
 }

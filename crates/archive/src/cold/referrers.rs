@@ -11,15 +11,17 @@ use runnel_proto::wire::node_status::State;
 
 use super::PackCensus;
 use super::folder::open_objects;
-use super::marks::{CHECKS_BEFORE_A_PRUNE, COPIED, MARK_CHECKS, MARKS, mark_name};
+use super::marks::{COPIED, MARK_CHECKS, MARKS, mark_name};
 use crate::objects::Objects;
 use crate::{Error, RUNTIME, RunningCluster};
 
 const CLAIMS: &str = "folders/";
+/// A restored cluster has no claims until its first prune, but each of its data folders knows where it began.
+pub(super) const RESTORED: &str = "restored";
 const POLL_GAP: Duration = Duration::from_millis(250);
 
 /// Waits until every replica of every member durably has all that the census has seen, and gives the members' statuses. A salvage
-/// may go on from any of them. With `needs_marks`, it also waits until any running copy of a member has had time to notice it.
+/// may go on from any of them. With `needs_marks`, it also waits until each has checked its mark and left its own.
 pub fn await_replicas(
     source: &RunningCluster,
     census: &PackCensus,
@@ -47,9 +49,9 @@ pub fn await_replicas(
 }
 
 fn why_unmarked(node: &NodeStatus) -> Option<String> {
-    node.counters.get(MARK_CHECKS).is_none_or(|&checks| checks < CHECKS_BEFORE_A_PRUNE).then(|| {
+    node.counters.get(MARK_CHECKS).is_none_or(|&checks| checks == 0).then(|| {
         format!(
-            "node {} has yet to check for 10 s that no copy of it uses the bucket. If that lasts, its log has the cause",
+            "node {} has yet to check that no copy of it uses the bucket. If that lasts, its log has the cause",
             node.node
         )
     })
@@ -88,6 +90,19 @@ fn claims(files: &BTreeMap<String, u64>) -> Vec<&String> {
 
 /// Refuses a cluster that may be a copy. `files` are those in its folder of the bucket.
 pub fn refuse_copies(nodes: &[NodeStatus], files: &BTreeMap<String, u64>) -> Result<(), Error> {
+    // Format 6 made no claims, and its data folders do not know where they began.
+    let is_unclaimed = claims(files).is_empty() && !files.contains_key(RESTORED);
+    let unclaimed = || {
+        is_unclaimed.then(|| "an earlier release has not noted which data folders are the cluster's".into())
+    };
+    let Some(why) = sign_of_a_copy(nodes, files).or_else(unclaimed) else { return Ok(()) };
+    Err(Error::Refused(format!(
+        "nothing has been deleted, since {why}, and another copy of the cluster may need those packs. If no other copy \
+         will ever run again, prune once with --abandon-other-copies"
+    )))
+}
+
+fn sign_of_a_copy(nodes: &[NodeStatus], files: &BTreeMap<String, u64>) -> Option<String> {
     let (claims, is_claimed) = (claims(files), |node: &NodeStatus| files.contains_key(&claim(node)));
     let has_rival = |node: &NodeStatus| claims.iter().any(|name| name.starts_with(&claim_prefix(node)));
     let is_copy =
@@ -109,12 +124,9 @@ pub fn refuse_copies(nodes: &[NodeStatus], files: &BTreeMap<String, u64>) -> Res
         None if power_claim(nodes).is_some_and(|claim| !files.contains_key(&claim)) => {
             "all machines have been off together, so these may be clones".into()
         }
-        None => return Ok(()),
+        None => return None,
     };
-    Err(Error::Refused(format!(
-        "nothing has been deleted, since {why}, and another copy of the cluster may need those packs. If no other copy \
-         will ever run again, prune once with --abandon-other-copies"
-    )))
+    Some(why)
 }
 
 /// Notes that these nodes' folders are the cluster's own, and no others.
@@ -134,10 +146,10 @@ pub fn claim_folders(
 /// Notes a cluster's first data folders in its new folder of a bucket, unless they may be copies.
 pub fn claim_bucket(address: &str, nodes: &[NodeStatus]) -> Result<(), Error> {
     let objects = open_objects(address)?;
-    match refuse_copies(nodes, &objects.sizes("")?) {
+    match sign_of_a_copy(nodes, &objects.sizes("")?) {
         // This command's keys need not allow deletions.
-        Ok(()) => claim_folders(nodes, &BTreeMap::new(), &objects),
-        Err(_) => objects.put(COPIED, Vec::new()),
+        None => claim_folders(nodes, &BTreeMap::new(), &objects),
+        Some(_) => objects.put(COPIED, Vec::new()),
     }
 }
 
@@ -158,8 +170,13 @@ mod tests {
 
     #[test]
     fn a_cluster_without_claims_may_not_prune_beside_the_mark_of_another_disk() {
-        let files = BTreeMap::from([(mark_name(1), 16)]);
+        let files = BTreeMap::from([(mark_name(1), 16), (RESTORED.into(), 0)]);
         let may_prune = |disk| refuse_copies(&[NodeStatus { disk, ..NodeStatus::default() }], &files).is_ok();
         assert_eq!([1, 2].map(may_prune), [true, false]);
+    }
+
+    #[test]
+    fn a_cluster_without_claims_may_not_prune_unless_it_was_restored() {
+        assert!(refuse_copies(&[NodeStatus::default()], &BTreeMap::new()).is_err());
     }
 }

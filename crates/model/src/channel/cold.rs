@@ -49,10 +49,18 @@ impl Record {
         self.extras.as_ref()?.cold.as_deref()
     }
 
-    /// The first extent, if some of its messages have died.
+    /// Whether the first extent has a single key, and some of its messages have died.
     #[inline]
-    pub fn cut_extent(&self) -> Option<ColdExtent> {
-        self.cold_extents().next().filter(|extent| extent.first < self.first())
+    pub fn has_cut_single_key(&self) -> bool {
+        self.cold_extents().next().is_some_and(|it| it.has_single_key() && it.first < self.first())
+    }
+
+    /// Whether an extent with a single key could be cut if the messages up to this one left the history. Those that are unread
+    /// would die one by one, as they are committed.
+    pub fn would_cut_single_key(&self, through: Position) -> bool {
+        let dead_at_once = through.seq.min(self.read_by_all());
+        let is_cut = |it: ColdExtent| it.first <= through.seq && it.last() > dead_at_once;
+        self.retains(through) && self.cold_extents().any(|it| it.has_single_key() && is_cut(it))
     }
 
     /// The extent that has a message, if that is held in the bucket.
@@ -87,20 +95,28 @@ impl Record {
         stamp.map_or(self.last, |stamp| stamp.seq).min(self.read_by_all())
     }
 
-    /// Takes an extent that follows the others, or one that replaces the first and lacks only messages that have gone. Says
-    /// whether it did. The channel may have changed since the extent was made.
+    /// Takes an extent that follows the others, or a resealed one. Says whether it did. The channel may have changed since the
+    /// extent was made.
     pub fn archive(&mut self, life: u64, extent: ColdExtent) -> bool {
         if !self.retains(Position::new(life, extent.last())) {
             return false;
         }
         let (mut all, has_oldest) = (Vec::from_iter(self.cold_extents()), extent.first <= self.first());
-        match &mut all[..] {
-            [] if has_oldest => all.push(extent),
-            [.., last] if extent.first == last.last() + 1 => all.push(extent),
-            [first, ..] if has_oldest && first.first < extent.first && first.last() == extent.last() => {
-                *first = extent
-            }
-            _ => return false,
+        let is_resealed = |old: &&mut ColdExtent| {
+            // Formats 6 and 7 resealed only a cut extent, and left out its dead messages.
+            let begins_right = if extent.has_single_key() {
+                has_oldest && old.first < extent.first
+            } else {
+                old.first == extent.first
+            };
+            old.has_single_key() && old.last() == extent.last() && begins_right
+        };
+        if all.last().map_or(has_oldest, |last| extent.first == last.last() + 1) {
+            all.push(extent);
+        } else if let Some(old) = all.iter_mut().find(is_resealed) {
+            *old = extent;
+        } else {
+            return false;
         }
         let mut bytes = Vec::new();
         all.iter().for_each(|extent| extent.encode(&mut bytes));
@@ -110,7 +126,7 @@ impl Record {
         true
     }
 
-    /// Drops those extents of a stored record, with their keys, that it no longer has once it is `settled`. Says whether
+    /// Drops from a stored record the keys of the messages that it no longer has once it is `settled`. Says whether
     /// there were any. No later state depends on them, so each replica may do this when it likes.
     pub fn drop_dead_extents(&mut self, settled: &Record) -> bool {
         self.drop_extents_before(if settled.life == self.life { settled.first() } else { u64::MAX })
@@ -129,6 +145,16 @@ impl Record {
         let Some(extras) = &mut self.extras else { return false };
         let Some(cold) = &extras.cold else { return false };
         let alive = cold.from(first);
+        let mut later = Reader(alive);
+        if let Ok(mut oldest) = ColdExtent::decode(&mut later)
+            && oldest.erase_before(first)
+        {
+            let mut bytes = Vec::new();
+            oldest.encode(&mut bytes);
+            bytes.extend_from_slice(later.0);
+            extras.cold = Some(Box::new(ColdExtents(bytes.into())));
+            return true;
+        }
         let has_dead = alive.len() < cold.0.len();
         if has_dead {
             extras.cold = (!alive.is_empty()).then(|| Box::new(ColdExtents(alive.into())));
@@ -194,6 +220,39 @@ mod tests {
         let mut record = at(5_500, &record);
         assert!(!record.archive(1, extent(5, 1)) && record.archive(1, extent(4, 2)));
         assert_eq!((record.first_local(), has_key(&record, extent(1, 5))), (6, false));
+    }
+
+    fn chained(first: u64, count: u32) -> ColdExtent {
+        ColdExtent { erased: Some(0), key: [0xC0 + first as u8; 16], ..extent(first, count) }
+    }
+
+    #[test]
+    fn any_extent_with_a_single_key_can_be_resealed_once() {
+        let mut record = record();
+        assert!(record.archive(1, extent(1, 3)) && record.archive(1, extent(4, 3)));
+        assert!(!record.archive(1, chained(5, 2)) && !record.archive(1, chained(4, 2)));
+        assert!(record.archive(1, chained(4, 3)) && !record.archive(1, chained(4, 3)));
+        assert!(record.cold_extents().eq([extent(1, 3), chained(4, 3)]));
+        let cuts = (0..=6).map(|seq| record.would_cut_single_key(Position::new(1, seq)));
+        assert!(cuts.eq([false, true, true, false, false, false, false]));
+    }
+
+    #[test]
+    fn a_cut_extent_keeps_only_the_key_of_its_oldest_living_message() {
+        let mut stored = record();
+        assert!(stored.archive(1, chained(1, 5)) && stored.archive(1, chained(6, 1)));
+        let mut settled = at(5_500, &stored);
+        assert!(stored.drop_dead_extents(&settled) && !stored.drop_dead_extents(&settled));
+        settled.drop_stale_extents();
+        let key = (0..3).fold(chained(1, 5).key, |key, _| crate::cold::derive_keys(key)[0]);
+        for record in [stored, settled] {
+            assert!(!has_key(&record, chained(1, 5)));
+            assert!(
+                record
+                    .cold_extents()
+                    .eq([ColdExtent { erased: Some(3), key, ..chained(1, 5) }, chained(6, 1)])
+            );
+        }
     }
 
     #[test]

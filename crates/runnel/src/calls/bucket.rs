@@ -76,13 +76,22 @@ pub async fn prune(
         let options = PruneBucketOptions { is_dry_run: dry_run, abandons_other_copies: abandon_other_copies };
         runnel_archive::prune_bucket(source, options)
     };
-    let PrunedPacks { packs, bytes, kept_packs, kept_bytes } = match spawn_blocking(prune).await? {
-        Err(Error::Denied(error)) => return Err(Failure::Refused(error).into()),
-        pruned => pruned?,
-    };
+    let PrunedPacks { packs, bytes, waiting_packs, waiting_bytes, kept_packs, kept_bytes } =
+        match spawn_blocking(prune).await? {
+            Err(Error::Denied(error)) => return Err(Failure::Refused(error).into()),
+            pruned => pruned?,
+        };
     let verb = if dry_run { "Would delete" } else { "Deleted" };
     connection.answer(
-        format!("{verb} {packs} packs, {}. The cluster keeps {kept_packs}, {}.", ByteSize(bytes), ByteSize(kept_bytes)),
-        json!({ "outcome": "ok", "packs": packs, "bytes": bytes, "kept_packs": kept_packs, "kept_bytes": kept_bytes }),
+        format!(
+            "{verb} {packs} packs, {}. The cluster keeps {kept_packs}, {}. Another {waiting_packs}, {}, stay until they have been listed as garbage for 30 days.",
+            ByteSize(bytes),
+            ByteSize(kept_bytes),
+            ByteSize(waiting_bytes)
+        ),
+        json!({
+            "outcome": "ok", "packs": packs, "bytes": bytes, "kept_packs": kept_packs, "kept_bytes": kept_bytes,
+            "waiting_packs": waiting_packs, "waiting_bytes": waiting_bytes,
+        }),
     )
 }

@@ -68,10 +68,22 @@ impl Site {
         conversations
     }
 
-    /// How many packs a prune has deleted, and how many it has kept.
+    /// Prunes twice, which must delete nothing, and again years later. Gives how many packs that has deleted, and how many it has kept.
     async fn prune(&self, flags: &str) -> (u64, u64) {
-        let pruned = self.operate(&format!("cluster prune-bucket --json {flags}")).await.json();
+        let first = self.operate(&format!("cluster prune-bucket --json {flags}")).await.json();
+        assert_eq!(first["packs"], 0);
+        assert_eq!(self.operate("cluster prune-bucket --json").await.json()["packs"], 0);
+        let mut later = runnel("cluster prune-bucket --json");
+        let later =
+            self.bucket.introduce_much_later(&mut later).env("RUNNEL_SERVERS", self.cluster.servers());
+        let pruned = run(later).await.json();
+        assert_eq!(pruned["packs"], first["waiting_packs"]);
         (pruned["packs"].as_u64().unwrap(), pruned["kept_packs"].as_u64().unwrap())
+    }
+
+    /// How many packs a dry run takes for garbage.
+    async fn garbage(&self) -> u64 {
+        self.operate("cluster prune-bucket --json --dry-run").await.json()["waiting_packs"].as_u64().unwrap()
     }
 }
 
@@ -121,7 +133,7 @@ async fn history_in_a_bucket_outlasts_splits_restarts_and_an_outage_and_is_prune
     assert_whole(&client, &conversations).await;
 
     delete_all(&client, &conversations).await;
-    let (packs, _) = site.prune("--dry-run").await;
+    let packs = site.garbage().await;
     assert!(packs > 0);
     assert_eq!([site.prune("").await, site.prune("").await], [(packs, 0), (0, 0)]);
 }
@@ -133,7 +145,7 @@ async fn a_prune_deletes_nothing_that_an_absent_member_refers_to() {
     let conversations = site.fill(&client).await;
     site.cluster.kill(NodeId(3)).unwrap();
     delete_all(&client, &conversations).await;
-    let (packs, _) = site.prune("--dry-run").await;
+    let packs = site.garbage().await;
     site.operate("cluster prune-bucket --wait 3s").await.failed(1, "node 3 does not answer");
     site.cluster.start_node(NodeId(3)).unwrap();
     assert_eq!(site.prune("").await, (packs, 0));

@@ -221,7 +221,9 @@ async fn assert_cold_history_reads_back(name: &str) {
     let (root, bucket) = (unpack(name), Bucket::start().await);
     let root = root.path();
     assert!(bucket.put("bucket", "").await);
+    let mut old_packs = 0;
     for file in disk::files(&root.join("bucket")) {
+        old_packs += u64::from(file.extension() == Some("cold".as_ref()));
         let (key, body) =
             (file.strip_prefix(root).unwrap().to_str().unwrap(), format!("@{}", file.display()));
         until("the bucket takes a pack", async || bucket.put(key, &body).await).await;
@@ -234,8 +236,18 @@ async fn assert_cold_history_reads_back(name: &str) {
     let answers: Vec<Value> = serde_json::from_slice(&fs::read(root.join("answers.json")).unwrap()).unwrap();
     // These folders are copies from another boot, so a prune needs an operator's word.
     let prune = "cluster prune-bucket --abandon-other-copies";
-    for step in ["cluster status", "cluster erase --timeout 50s", prune] {
-        run(bucket.introduce_to(&mut runnel(step))).await.ok();
+    for step in ["cluster status", "cluster erase --timeout 50s", prune, "cluster prune-bucket"] {
+        if step == prune {
+            // The old packs are garbage once their extents have been resealed. The last step deletes them.
+            let dry_run = async || {
+                run(bucket.introduce_to(&mut runnel("cluster prune-bucket --dry-run --json"))).await.json()
+            };
+            until("the old packs are garbage", async || {
+                dry_run().await["waiting_packs"].as_u64() >= Some(old_packs)
+            })
+            .await;
+        }
+        run(bucket.introduce_much_later(&mut runnel(step))).await.ok();
         for answer in &answers {
             let read = call(&format!("read {} --topic {}", answer["channel"], answer["topic"])).await;
             assert_says_the_same(&read.json_lines().into(), &answer["messages"]);

@@ -132,7 +132,32 @@ fn target_of<'c>(call: &'c Call, append: &wire::Append, cx: &mut LeaderContext) 
     if !(append.messages.is_empty() && append.form.as_ref().is_some_and(|form| form.closed)) {
         check_intake(cx)?;
     }
+    if let Some(through) = append.effects.and_then(|effects| effects.trim_through) {
+        check_trim(key, through, cx)?;
+    }
     Ok(Target { key, group })
+}
+
+/// Refuses a trim whose erasure would depend on the bucket. See [`runnel_model::cold`].
+fn check_trim(key: Key, through: Position, cx: &mut LeaderContext) -> Result<(), Error> {
+    if !cx.state.summary.may_have_single_keys() {
+        return Ok(());
+    }
+    // Pinning has the record loaded for the client's next try.
+    let slot = cx.state.table.pin(key);
+    let is_known = cx.state.table.is_loaded(slot) && cx.state.summary.term == cx.term.number();
+    let would_cut = is_known.then(|| cx.state.record(slot).would_cut_single_key(through));
+    cx.state.table.unpin(slot);
+    match would_cut {
+        Some(false) => Ok(()),
+        Some(true) => Err(Error::new(
+            Code::Unavailable,
+            "those messages can't be erased until their pack, which is of an earlier release, has been written to the bucket again; trim later",
+        )),
+        None => {
+            Err(Error::new(Code::Overloaded, "the channel's record is being loaded; send the trim again"))
+        }
+    }
 }
 
 fn encode_append(

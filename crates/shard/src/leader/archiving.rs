@@ -7,13 +7,11 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use runnel_model::channel::Record;
 use runnel_model::cold::{ColdWork, NewExtent, OwnedKey, PackId, PackKind, PackOrder, Packed, turns_cold};
 use runnel_model::command::Command;
-use runnel_model::ids::LogTime;
 use runnel_model::storage::JobId;
 use runnel_model::time::Instant;
-use runnel_proto::Position;
+use runnel_proto::{NEVER, Position};
 
 use super::context::LeaderContext;
 use super::timer_queue::Timer;
@@ -35,12 +33,11 @@ pub struct Archiving {
     stage: Stage,
     moving: Passes,
     resealing: Passes,
-    /// What the present or the next pass that reseals is to achieve. `None` if none is needed.
-    goal: Option<ResealGoal>,
-    /// A pass has met a cut extent and has left it, since the last goal was set.
-    has_left_cut: bool,
-    /// The time in the last `Resealed` that this leader has logged.
-    resealed_before: LogTime,
+    /// A checkpoint shows every extent with a single key once it has this entry, which is of the leader's own term.
+    reseals_from: Option<u64>,
+    /// The present pass that reseals may have met an extent with a single key.
+    has_met_single_key: bool,
+    has_logged_resealed: bool,
     /// The number of the last pack that this leader has logged.
     logged: Option<u64>,
     rests_until: Instant,
@@ -61,14 +58,6 @@ impl Passes {
         self.backoff = (2 * self.backoff).clamp(BACKOFF.0, BACKOFF.1);
         self.rests_until = self.rests_until.max(now + self.backoff);
     }
-}
-
-/// To reseal every extent that was cut before `time`. A checkpoint shows all of those once it has the entry at `index`.
-#[derive(Clone, Copy)]
-struct ResealGoal {
-    time: LogTime,
-    index: u64,
-    is_missed: bool,
 }
 
 #[derive(Default)]
@@ -139,16 +128,14 @@ impl Archiving {
         moves.then(|| passes.rests_until.max(rested_at().unwrap_or_default()))
     }
 
-    /// From when extents are to be resealed: if one is known to be cut, or erasure must know that none is.
+    /// From when extents are to be resealed, if any may need that. Passes go on until one finds none.
     fn reseal_due_at(&mut self, cx: &LeaderContext) -> Option<Instant> {
         let summary = &cx.state.summary;
-        let cutoff = cx.view.cluster.latest_erasure_cutoff(summary.time);
-        let is_needed = self.has_left_cut || self.resealed_before.max(summary.resealed_before) < cutoff;
-        if self.goal.is_none() && summary.has_cold && is_needed && cx.now >= self.resealing.rests_until {
-            self.goal = Some(ResealGoal { time: summary.time, index: summary.index, is_missed: false });
-            self.has_left_cut = false;
+        if !summary.may_have_single_keys() || self.has_logged_resealed || summary.term != cx.term.number() {
+            return None;
         }
-        (self.goal.is_some() || summary.has_cold && is_needed).then_some(self.resealing.rests_until)
+        let is_saved = *self.reseals_from.get_or_insert(summary.index) <= cx.state.saved_index();
+        is_saved.then_some(self.resealing.rests_until)
     }
 
     fn order_pack(&mut self, cx: &mut LeaderContext) {
@@ -156,15 +143,10 @@ impl Archiving {
         let next = due.into_iter().filter_map(|(at, kind)| Some((at?, kind))).min_by_key(|&(at, _)| at);
         self.rests_until = next.map_or(cx.now + REVIEW_GAP, |(at, _)| at.min(cx.now + REVIEW_GAP));
         let Some((_, kind)) = next.filter(|&(at, _)| at <= cx.now) else { return };
-        let (passes, is_saved) = match (kind, self.goal) {
-            (PackKind::Reseal, Some(_)) if self.resealing.after.is_some() => (&self.resealing, true),
-            (PackKind::Reseal, Some(goal)) => {
-                (&self.resealing, goal.index <= cx.state.saved_index() && self.are_packs_saved(cx))
-            }
-            (PackKind::Reseal, None) => unreachable!("a pass that is due has its goal"),
-            (PackKind::Move, _) => (&self.moving, self.are_packs_saved(cx)),
-        };
-        if !is_saved {
+        let passes = if kind == PackKind::Move { &self.moving } else { &self.resealing };
+        // A pass that reseals meets each channel once.
+        let is_safe = kind == PackKind::Reseal && passes.after.is_some() || self.are_packs_saved(cx);
+        if !is_safe {
             return;
         }
         let job = cx.local.jobs.expect(cx.shard, Purpose::Pack);
@@ -195,17 +177,16 @@ impl Archiving {
         cx.timers.arm(Timer::Archiving);
         self.stage = Stage::Resting;
         let passes = if kind == PackKind::Move { &mut self.moving } else { &mut self.resealing };
-        let Some(Packed { mut extents, last, records, has_left_cut }) = packed else {
+        let Some(Packed { mut extents, last, records, are_all_chained }) = packed else {
             return passes.back_off(cx.now);
         };
         passes.rests_until = cx.now + TIME_PER_RECORD * records * cx.view.leaders as u32;
         passes.ended_at = last.is_none().then_some(cx.now);
         passes.after = last;
-        self.has_left_cut |= has_left_cut;
-        match (kind, &mut self.goal) {
-            (PackKind::Reseal, Some(goal)) => goal.is_missed |= has_left_cut,
-            _ => passes.backoff = Duration::ZERO,
+        if kind == PackKind::Move || !extents.is_empty() {
+            passes.backoff = Duration::ZERO;
         }
+        self.has_met_single_key |= kind == PackKind::Reseal && !are_all_chained;
         // The index learns of a split only with the next checkpoint.
         extents.retain(|new| cx.state.summary.owns(new.channel.key()));
         if extents.is_empty() {
@@ -218,13 +199,14 @@ impl Archiving {
     /// Call when all of a pack's extents have been logged.
     fn end_pack(&mut self, kind: PackKind, cx: &mut LeaderContext) {
         self.stage = Stage::Resting;
-        match self.goal.take_if(|_| kind == PackKind::Reseal && self.resealing.after.is_none()) {
-            Some(goal) if goal.is_missed => self.resealing.back_off(cx.now),
-            Some(goal) => {
-                (self.resealed_before, self.resealing.backoff) = (goal.time, Duration::ZERO);
-                cx.proposals.push(Command::Resealed(goal.time), cx.now);
-            }
-            None => {}
+        if kind == PackKind::Move || self.resealing.after.is_some() {
+            return;
+        }
+        if std::mem::take(&mut self.has_met_single_key) {
+            self.resealing.back_off(cx.now);
+        } else {
+            self.has_logged_resealed = true;
+            cx.proposals.push(Command::Resealed(NEVER), cx.now);
         }
     }
 }
@@ -235,13 +217,14 @@ impl Logging {
         while let Some(slot) =
             self.pinned.pop_front_if(|slot| cx.state.table.is_loaded(*slot) && cx.has_room_for_upkeep())
         {
-            let new = self.extents.pop_front().expect("each slot is for one");
+            let mut new = self.extents.pop_front().expect("each slot is for one");
             // The channel may have been deleted and erased meanwhile. Its name and the key must not come back to the disks.
-            // Nor must a key to some of its messages, unless it replaces a key to them, which has kept erasure from ending.
+            // Nor must a key to some of its messages. A move that has lost some is made again, since it would count their bytes.
             let needed = if self.kind == PackKind::Move { new.extent.first } else { new.extent.last() };
             let record = cx.state.record(slot);
             if record.retains(Position::new(new.life, needed)) {
-                log_extent(&new, &record, cx);
+                new.extent.erase_before(record.first());
+                log_extent(&new, cx);
             }
             cx.state.table.unpin(slot);
         }
@@ -261,19 +244,11 @@ impl Logging {
     }
 }
 
-fn log_extent(NewExtent { channel, life, extent }: &NewExtent, record: &Record, cx: &mut LeaderContext) {
+fn log_extent(NewExtent { channel, life, extent }: &NewExtent, cx: &mut LeaderContext) {
     let mut encoded = Vec::new();
     extent.encode(&mut encoded);
     cx.charge_upkeep(cx.upkeep_bytes(channel.key()) + encoded.len() as u64);
     cx.proposals.push(Command::Archive(channel.key(), *life, &encoded), cx.now);
-    // A trimmed stamp counts its cut extent whole, and must shrink with it, or the dead part would count as on the disks.
-    let is_trimmed =
-        cx.state.summary.eras(channel.topic).is_some_and(|it| record.is_trimmed(it.topic().history));
-    if let Some(old) = record.cut_extent().filter(|old| is_trimmed && old.last() == extent.last()) {
-        let dead_bytes = old.stored_bytes.saturating_sub(extent.stored_bytes).into();
-        cx.proposals
-            .push(Command::Discount(channel.key(), record.position(extent.last()), dead_bytes), cx.now);
-    }
     cx.local.counters.cold_messages += u64::from(extent.count);
     cx.local.counters.cold_bytes += u64::from(extent.length);
 }

@@ -1,7 +1,7 @@
 //! Takes trimmed messages out of what limits and quotas count.
 //!
 //! A stamp has only the sum of its messages' sizes, so a trim that cuts one can't say how much has gone. The leader then measures what
-//! is left, one channel at a time, and logs the difference. An extent counts whole until it has been resealed, so none of this
+//! is left, one channel at a time, and logs the difference. An extent counts whole while any of it lives, so none of this
 //! waits for the bucket.
 
 use std::collections::{BTreeSet, VecDeque};
@@ -192,7 +192,7 @@ impl Discounts {
         self.tick(cx);
     }
 
-    /// Call when a discount has been applied, which may have come with a resealed extent instead.
+    /// Call when a discount has been applied, which an earlier leader may have logged.
     pub fn discounted(&mut self, slot: SlotId, bytes: u64, cx: &mut LeaderContext) {
         if self.logged.pop_front_if(|oldest| *oldest == (slot, bytes)).is_some() {
             cx.state.table.unpin(slot);

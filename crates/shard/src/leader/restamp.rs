@@ -10,7 +10,7 @@
 //! calls that came before its start, and another pass follows for the others.
 //!
 //! A channel whose messages the bucket does not give is put off until the others are done. It is never given up, since even a
-//! missing pack may be copied back.
+//! missing pack may be copied back. So is one whose split lies inside an extent with a single key, until that has been resealed.
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -102,6 +102,13 @@ impl Restamp {
     fn end_channel(&mut self, cx: &mut LeaderContext) {
         self.from = 0;
         cx.state.table.unpin(self.pinned.pop_front().expect("it is being worked on"));
+    }
+
+    fn put_channel_off(&mut self, cx: &mut LeaderContext) {
+        self.put_off.push(cx.state.table.key(self.pinned[0]).name.into());
+        // The split that was being measured has not been logged.
+        (self.has_put_off, self.split_at) = (true, None);
+        self.end_channel(cx);
     }
 
     /// Whether another pass can take over. Only the pass that has the turn is given the results of jobs.
@@ -324,10 +331,10 @@ impl Restamps {
             // Messages have left the history during the search, so it is made again.
             (Search::Boundary { first, .. }, Err(Missing::Gone)) if !record.retains(first) => {}
             (_, Err(&why)) if why == Missing::Bucket || why == Missing::Lost && restamp.is_search_cold => {
-                restamp.put_off.push(cx.state.table.key(slot).name.into());
-                // The split that was being measured has not been logged.
-                (restamp.has_put_off, restamp.split_at) = (true, None);
-                restamp.end_channel(cx);
+                restamp.put_channel_off(cx)
+            }
+            (Search::Time { message, .. }, _) if record.would_cut_single_key(message) => {
+                restamp.put_channel_off(cx)
             }
             // No message is that late, or the channel is damaged. Its stamps then stay as they are.
             (Search::Boundary { .. }, _) => restamp.from = LogTime::MAX,

@@ -385,10 +385,10 @@ impl State {
                     observer.restamped(self, topic, era);
                 }
                 Command::Archive(_, life, extent) => {
-                    let ((_, slot), extent) =
-                        (slots.next().expect(CHECKED), ColdExtent::decode(&mut Reader(extent)));
-                    let record = self.amend(slot, |record, _| record.archive(life, extent.expect(CHECKED)));
-                    self.summary.has_cold = true;
+                    let (_, slot) = slots.next().expect(CHECKED);
+                    let extent = ColdExtent::decode(&mut Reader(extent)).expect(CHECKED);
+                    let record = self.amend(slot, |record, _| record.archive(life, extent));
+                    self.summary.note_extent(&extent);
                     observer.archived(self, Subject { slot, record: &record });
                 }
                 Command::Resealed(time) => self.summary.resealed_before = time,

@@ -7,10 +7,12 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
-use runnel_archive::{Error, ExtentCache, PackCensus, cold_failure, open_extent, run_cold};
+use runnel_archive::{
+    Error, ExtentCache, PackCensus, cold_failure, compressor, open_extent, run_cold, seal_blob,
+};
 use runnel_check::history::FaultKind;
 use runnel_model::backup::{MessageRange, Wanted};
-use runnel_model::cold::{ColdExtent, ColdJob, ColdWork, PackId};
+use runnel_model::cold::{ColdExtent, ColdJob, ColdWork, NewExtent, PackId, PackKind};
 use runnel_model::ids::SpaceId;
 use runnel_model::read_queue::Ticket;
 use runnel_model::storage::{Done, JobId, Missing};
@@ -45,6 +47,9 @@ pub struct Bucket {
     /// Its health changes at random, and it is pruned.
     is_stormy: bool,
     has_lost_packs: bool,
+    /// The nodes write as formats 6 and 7 did, and reseal nothing.
+    is_before_upgrade: bool,
+    refuses_uploads: bool,
     /// Every request for one of these fails.
     unreadable: Vec<PackId>,
     /// Reads that together have more bytes than this all run out of time.
@@ -67,6 +72,8 @@ impl Bucket {
             health: BucketHealth::Healthy,
             is_stormy: false,
             has_lost_packs: false,
+            is_before_upgrade: false,
+            refuses_uploads: false,
             unreadable: Vec::new(),
             bytes_in_time: u32::MAX,
             next_delay: None,
@@ -81,6 +88,20 @@ impl Bucket {
 
     pub fn heal(&mut self) {
         (self.health, self.is_stormy) = (BucketHealth::Healthy, false);
+        (self.is_before_upgrade, self.refuses_uploads) = (false, false);
+    }
+
+    /// Writes a new pack again, with a single key for each extent.
+    fn use_single_keys(&self, extents: &mut [NewExtent]) {
+        let (mut packs, mut bytes) = (self.packs.borrow_mut(), Vec::new());
+        for NewExtent { extent, .. } in extents.iter_mut() {
+            let sealed = &packs[&extent.pack][extent.offset as usize..][..extent.length as usize];
+            let messages = open_extent(extent, sealed).expect("it has just been made");
+            let sealed = seal_blob(extent.key, &messages, &mut compressor());
+            (extent.offset, extent.length, extent.erased) = (bytes.len() as u32, sealed.len() as u32, None);
+            bytes.extend(sealed);
+        }
+        packs.extend(extents.first().map(|new| (new.extent.pack, bytes.into())));
     }
 
     fn answer(&self) -> Result<(), Error> {
@@ -93,6 +114,9 @@ impl Bucket {
 
 impl runnel_archive::Bucket for Bucket {
     fn put(&self, pack: PackId, bytes: Vec<u8>) -> Result<(), Error> {
+        if self.refuses_uploads {
+            return Err(Error::Unavailable("the bucket takes no uploads".into()));
+        }
         if self.answer().is_ok() || self.chance.borrow_mut().one_in(2) {
             let earlier = self.packs.borrow_mut().insert(pack, bytes.into());
             assert!(earlier.is_none(), "pack {pack} has been written twice");
@@ -130,6 +154,22 @@ impl World {
             self.fault(FaultKind::Overload, format!("the bucket is {health:?}"));
         }
         self.bucket.health = health;
+    }
+
+    /// Has every upload fail while reads work, or ends that.
+    pub fn set_bucket_refuses_uploads(&mut self, refuses: bool) {
+        self.fault(FaultKind::Overload, "uploads".into());
+        self.bucket.refuses_uploads = refuses;
+    }
+
+    /// Gives all extents a single key, as formats 6 and 7 did, until [`World::upgrade_packs`]. Call it before anything has moved.
+    pub fn write_old_packs(&mut self) {
+        self.bucket.is_before_upgrade = true;
+    }
+
+    /// Lets the nodes chain their keys, and reseal the earlier extents.
+    pub fn upgrade_packs(&mut self) {
+        self.bucket.is_before_upgrade = false;
     }
 
     /// Has the bucket's answer to the next read or upload take this long.
@@ -170,7 +210,7 @@ impl World {
         self.bucket.packs.borrow().len()
     }
 
-    /// The key of every extent that has been made, oldest first.
+    /// The first key of every extent that has been made, oldest first.
     pub fn extent_keys(&self) -> Vec<[u8; 16]> {
         self.bucket.keys.borrow().clone()
     }
@@ -178,6 +218,7 @@ impl World {
     /// Until the world is healed, changes the health of its bucket, if any, and prunes it at random moments.
     pub(crate) fn storm_bucket(&mut self) {
         self.bucket.is_stormy = self.setup.cold_after.is_some();
+        self.bucket.is_before_upgrade = self.packs() == 0 && self.bucket.chance.get_mut().one_in(3);
         self.bucket_event();
     }
 
@@ -188,6 +229,7 @@ impl World {
             let ailment = chance.pick(&[Late, Late, Late, Failing, Failing, Hung]);
             let (health, gap) =
                 (chance.pick(&[Healthy, Healthy, ailment]), chance.span(millis(50)..millis(1_000)));
+            self.bucket.is_before_upgrade &= !chance.one_in(12);
             self.set_bucket_health(health);
             self.prune_bucket();
             self.later(gap, Event::Bucket);
@@ -210,11 +252,18 @@ impl World {
         // A leader that has stepped down has dropped its reads. Its checkpoint may be older than the one that a prune went by.
         let is_deposed =
             matches!(&job.work, ColdWork::Fetch(read) if self.has_stepped_down(node, read.space));
-        let (done, errors) = match ticket.and_then(|ticket| ticket.skipped()) {
+        let is_too_early = bucket.is_before_upgrade
+            && matches!(&job.work, ColdWork::Pack(order) if order.kind == PackKind::Reseal);
+        let (mut done, errors) = match ticket.and_then(|ticket| ticket.skipped()) {
             Some(skipped) => (skipped, Vec::new()),
-            None if job.folder.is_empty() => (cold_failure(id, &job.work), Vec::new()),
+            None if job.folder.is_empty() || is_too_early => (cold_failure(id, &job.work), Vec::new()),
             None => run_cold(id, job.work, store, bucket, &bucket.cache),
         };
+        if let Done::Packed(_, Some(packed)) = &mut done
+            && bucket.is_before_upgrade
+        {
+            bucket.use_single_keys(&mut packed.extents);
+        }
         let is_lost = matches!(done, Done::Fetched(_, Err(Missing::Lost))) && !is_deposed;
         assert!(!is_lost || bucket.has_lost_packs, "the bucket lacks an extent that is needed: {errors:?}");
         let hangs = !errors.is_empty() && bucket.health == BucketHealth::Hung;

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use runnel_client::protocol::Operation;
 use runnel_client::{Append, Code, Message, Position, Reply, ShardId, Start, TopicChange};
+use runnel_model::cold::derive_keys;
 use runnel_proto::wire::effects::Group;
 use runnel_proto::wire::erasure_status::Obstacle;
 use runnel_proto::wire::{Effects, Empty};
@@ -108,11 +109,15 @@ fn delete(world: &mut World, client: ClientId, subject: &Subject) {
     world.outcome(delete).unwrap();
 }
 
-fn trim(world: &mut World, client: ClientId, subject: &Subject, through: Position) {
+fn try_trim(world: &mut World, client: ClientId, subject: &Subject, through: Position) -> Result<(), Code> {
     let effects = Some(Effects { group: None, trim_through: Some(through) });
     let append = Box::new(Append { effects, ..Append::default() });
     let trim = world.call(client, subject, Some(&GROUP.into()), |it| Operation::Append(it, append));
-    world.outcome(trim).unwrap();
+    world.outcome(trim).map(drop).map_err(|failure| failure.code())
+}
+
+fn trim(world: &mut World, client: ClientId, subject: &Subject, through: Position) {
+    try_trim(world, client, subject, through).unwrap();
 }
 
 fn set_cold_after(world: &mut World, client: ClientId, span: Duration) {
@@ -144,6 +149,12 @@ fn disks_with(world: &World, bytes: &[u8]) -> usize {
 
 fn disks_with_each_key(world: &World) -> Vec<usize> {
     world.extent_keys().iter().map(|key| disks_with(world, key)).collect()
+}
+
+/// The place, in an extent, of the oldest message that some key on some disk opens.
+fn oldest_key_on_disks(world: &World, extent: usize) -> Option<usize> {
+    let chain = std::iter::successors(Some(world.extent_keys()[extent]), |&key| Some(derive_keys(key)[0]));
+    chain.take(12).position(|key| disks_with(world, &key) > 0)
 }
 
 #[test]
@@ -352,14 +363,56 @@ fn erasure_destroys_the_keys_of_what_has_left_the_history_although_nothing_write
 }
 
 #[test]
-fn an_extent_that_a_shorter_history_cuts_in_two_gets_another_key() {
+fn what_a_shorter_history_takes_of_an_extent_is_erased_while_the_bucket_fails() {
     play_with_bucket(|world, client| {
         let later = two_sittings_in_one_extent(world, client);
         change_topic(world, client, TopicChange { history: Some(60_000), ..TopicChange::default() });
-        await_cold(world, 9);
+        world.set_bucket_health(BucketHealth::Failing);
         world.erase(client);
-        assert_eq!(disks_with_each_key(world), [0, 3]);
+        assert_eq!(oldest_key_on_disks(world, 0), Some(3));
+        world.set_bucket_health(BucketHealth::Healthy);
         assert_eq!(replay(world, client, &chat()), Ok(later));
+    });
+}
+
+#[test]
+fn what_time_alone_takes_of_an_extent_is_erased_while_the_bucket_fails() {
+    play_with_bucket(|world, client| {
+        let later = two_sittings_in_one_extent(world, client);
+        change_topic(world, client, TopicChange { history: Some(200_000), ..TopicChange::default() });
+        world.set_bucket_health(BucketHealth::Failing);
+        world.erase(client);
+        assert_eq!(oldest_key_on_disks(world, 0), Some(0));
+        world.run_for(seconds(130));
+        world.erase(client);
+        assert_eq!(oldest_key_on_disks(world, 0), Some(3));
+        world.set_bucket_health(BucketHealth::Healthy);
+        assert_eq!(replay(world, client, &chat()), Ok(later));
+    });
+}
+
+#[test]
+fn what_a_late_group_has_read_of_an_extent_is_erased_while_the_bucket_fails() {
+    play_with_bucket(|world, client| {
+        change_topic(world, client, TopicChange { history: Some(60_000), ..TopicChange::default() });
+        set_cold_after(world, client, A_YEAR);
+        let positions = converse(world, client, &chat(), 2);
+        set_cold_after(world, client, COLD_AFTER);
+        await_cold(world, 2);
+        change_topic(
+            world,
+            client,
+            TopicChange { add_groups: vec!["late".into()], ..TopicChange::default() },
+        );
+        let (_, hold) = world.attach(client, &chat(), "late");
+        world.await_message(hold, positions[1]);
+        world.set_bucket_health(BucketHealth::Failing);
+        world.committed(hold, positions[0]);
+        world.run_for(seconds(80));
+        world.erase(client);
+        assert_eq!(oldest_key_on_disks(world, 0), Some(1));
+        world.set_bucket_health(BucketHealth::Healthy);
+        assert_eq!(replay(world, client, &chat()), Ok(positions[1..].to_vec()));
     });
 }
 
@@ -386,22 +439,110 @@ fn erasure_destroys_the_key_of_a_trimmed_extent_although_nothing_moves_any_more(
         trim(world, client, &feed("chat"), positions[2]);
         assert_eq!(disks_with_each_key(world), [3]);
         world.erase(client);
-        assert_eq!(disks_with_each_key(world), [0, 3]);
+        assert_eq!(oldest_key_on_disks(world, 0), Some(3));
         assert_eq!(replay(world, client, &feed("chat")), Ok(positions[3..].to_vec()));
     });
 }
 
 #[test]
 fn the_key_of_a_trimmed_extent_goes_within_erase_within() {
+    for health in [BucketHealth::Healthy, BucketHealth::Failing, BucketHealth::Hung] {
+        play_with_trims(|world, client| {
+            assert_eq!(world.ask(client, Operation::SetEraseWithin(seconds(30))), Ok(()));
+            let positions = converse(world, client, &feed("chat"), 6);
+            await_cold(world, 6);
+            set_cold_after(world, client, A_YEAR);
+            world.set_bucket_health(health);
+            trim(world, client, &feed("chat"), positions[2]);
+            world.run_for(seconds(30));
+            assert_eq!(oldest_key_on_disks(world, 0), Some(3));
+        });
+    }
+}
+
+#[test]
+fn a_cut_extent_is_read_through_a_rebuilt_replica_whatever_its_cache_has() {
     play_with_trims(|world, client| {
-        assert_eq!(world.ask(client, Operation::SetEraseWithin(seconds(30))), Ok(()));
         let positions = converse(world, client, &feed("chat"), 6);
         await_cold(world, 6);
-        set_cold_after(world, client, A_YEAR);
-        trim(world, client, &feed("chat"), positions[2]);
-        world.run_for(seconds(30));
-        assert_eq!(disks_with_each_key(world), [0, 3]);
+        for dead in 1..6 {
+            trim(world, client, &feed("chat"), positions[dead - 1]);
+            if dead == 3 {
+                assert!(world.wipe(A));
+                world.heal();
+                world.run_until("A leads again", seconds(60), |world| world.leader(SHARD) == Some(A));
+            }
+            assert_eq!(replay(world, client, &feed("chat")), Ok(positions[dead..].to_vec()));
+        }
     });
+}
+
+#[test]
+fn an_extent_with_a_single_key_is_cut_by_no_trim_until_it_has_been_resealed() {
+    play_with_trims(|world, client| {
+        world.write_old_packs();
+        let mut positions = Vec::new();
+        for moved in [3, 6] {
+            positions.extend(converse(world, client, &feed("chat"), 3));
+            await_cold(world, moved);
+        }
+        world.upgrade_packs();
+        world.set_bucket_refuses_uploads(true);
+        // The next leader has yet to load the record.
+        for node in [A, B, C] {
+            world.kill(node);
+        }
+        world.heal();
+        world.set_bucket_refuses_uploads(true);
+        world.run_for(seconds(10));
+        assert_eq!(try_trim(world, client, &feed("chat"), positions[3]), Err(Code::Unavailable));
+        trim(world, client, &feed("chat"), positions[2]);
+        world.erase(client);
+        assert_eq!(disks_with_each_key(world)[..2], [0, 3]);
+
+        world.set_bucket_refuses_uploads(false);
+        world.run_for(seconds(40));
+        world.set_bucket_health(BucketHealth::Failing);
+        trim(world, client, &feed("chat"), positions[3]);
+        world.erase(client);
+        let resealed = world.extent_keys().len() - 1;
+        assert_eq!([1, resealed].map(|extent| oldest_key_on_disks(world, extent)), [None, Some(1)]);
+        world.set_bucket_health(BucketHealth::Healthy);
+        assert_eq!(replay(world, client, &feed("chat")), Ok(positions[4..].to_vec()));
+    });
+}
+
+#[test]
+fn an_extent_with_a_single_key_is_cut_by_no_shorter_history_until_it_has_been_resealed() {
+    play_with_bucket(|world, client| {
+        world.write_old_packs();
+        let later = two_sittings_in_one_extent(world, client);
+        let (operator, history) = (world.add_client(), Some(60_000));
+        let change = TopicChange { name: "default".into(), history, ..TopicChange::default() };
+        world.administer(operator, Operation::SetTopic(change));
+        world.run_for(seconds(3));
+        assert_eq!(replay(world, client, &chat()).map(|all| all.len()), Ok(6));
+        world.upgrade_packs();
+        world.run_for(seconds(35));
+        world.erase(client);
+        assert_eq!([0, 1].map(|extent| oldest_key_on_disks(world, extent)), [None, Some(3)]);
+        assert_eq!(replay(world, client, &chat()), Ok(later));
+    });
+}
+
+/// Leaves an extent with a single key, of which a late group has let the first of two messages die.
+fn cut_single_key(world: &mut World, client: ClientId) {
+    change_topic(world, client, TopicChange { history: Some(60_000), ..TopicChange::default() });
+    world.write_old_packs();
+    set_cold_after(world, client, A_YEAR);
+    let positions = converse(world, client, &chat(), 2);
+    set_cold_after(world, client, COLD_AFTER);
+    await_cold(world, 2);
+    change_topic(world, client, TopicChange { add_groups: vec!["late".into()], ..TopicChange::default() });
+    let (_, hold) = world.attach(client, &chat(), "late");
+    world.await_message(hold, positions[1]);
+    world.committed(hold, positions[0]);
+    world.run_for(seconds(80));
 }
 
 #[test]
@@ -421,14 +562,13 @@ fn a_pack_that_was_under_way_brings_back_no_key_to_what_has_been_trimmed_and_era
 #[test]
 fn an_unreadable_pack_holds_up_only_the_erasure_of_its_own_key() {
     play_with_trims(|world, client| {
-        let positions = converse(world, client, &feed("chat"), 6);
-        await_cold(world, 6);
+        cut_single_key(world, client);
         world.set_packs_unreadable(true);
-        trim(world, client, &feed("chat"), positions[2]);
-        for (name, messages) in [("later", 9), ("latest", 12)] {
-            converse(world, client, &named(name), 3);
+        world.upgrade_packs();
+        for (name, messages) in [("later", 5), ("latest", 8)] {
+            converse(world, client, &feed(name), 3);
             await_cold(world, messages);
-            delete(world, client, &named(name));
+            delete(world, client, &feed(name));
             assert_eq!(world.ask(client, Operation::Erase), Ok(()));
             world.run_for(seconds(30));
             for erasure in [A, B, C].map(|node| world.erasure(node).unwrap()) {
@@ -439,7 +579,23 @@ fn an_unreadable_pack_holds_up_only_the_erasure_of_its_own_key() {
         assert_eq!(disks_with_each_key(world), [3, 0, 0]);
         world.set_packs_unreadable(false);
         world.erase(client);
-        assert_eq!(disks_with_each_key(world), [0, 0, 0, 3]);
+        assert_eq!(
+            [0, 1, 2, 3].map(|extent| oldest_key_on_disks(world, extent)),
+            [None, None, None, Some(1)]
+        );
+    });
+}
+
+#[test]
+#[should_panic(expected = "the single key is still on the disks")]
+fn a_single_key_that_a_late_group_has_cut_is_erased_while_the_bucket_fails() {
+    play_with_bucket(|world, client| {
+        assert_eq!(world.ask(client, Operation::SetEraseWithin(seconds(30))), Ok(()));
+        cut_single_key(world, client);
+        world.set_bucket_health(BucketHealth::Failing);
+        world.upgrade_packs();
+        world.run_for(seconds(30));
+        assert!(oldest_key_on_disks(world, 0).is_none(), "the single key is still on the disks");
     });
 }
 
@@ -573,6 +729,7 @@ fn a_link_that_carries_one_extent_in_time_is_enough_to_reseal_many() {
     play_so_often(2, setup, |world, client| {
         let topic = TopicChange { add_groups: vec![GROUP.into()], ..feeds() };
         assert_eq!(world.ask(client, Operation::CreateTopic(topic)), Ok(()));
+        world.write_old_packs();
         let firsts = Vec::from_iter((0..16).map(|number| {
             let subject = feed(&format!("c{number}"));
             let first = world.send(client, &subject, 30);
@@ -582,8 +739,10 @@ fn a_link_that_carries_one_extent_in_time_is_enough_to_reseal_many() {
         }));
         await_cold(world, 32);
         set_cold_after(world, client, A_YEAR);
-        firsts.iter().for_each(|(subject, first)| trim(world, client, subject, *first));
         world.limit_bucket_reads(EXTENT_BYTES as u32);
+        world.upgrade_packs();
+        world.run_for(seconds(40));
+        firsts.iter().for_each(|(subject, first)| trim(world, client, subject, *first));
         world.erase(client);
     });
 }

@@ -22,7 +22,7 @@ pub struct Losses {
     /// Of the topics that are scanned.
     found: BTreeMap<TopicId, TopicState>,
     pub retained: BTreeMap<(SpaceId, TopicId), Retained>,
-    /// The spaces that may have the key of a [cut](runnel_model::cold) extent.
+    /// The spaces that have a [cut](runnel_model::cold) extent with a single key.
     cut: BTreeSet<SpaceId>,
 }
 
@@ -71,13 +71,10 @@ impl Losses {
         let Some(&(space, topic)) = self.unscanned.last() else { return Ok(false) };
         if let Some(eras) = view.catalog.summaries.get(&space).and_then(|summary| summary.eras(topic)) {
             let (mut found, last_life) = (self.found[&topic], self.start.summaries[&space].lives);
-            // The log may have the key of a cut extent that a later pack has replaced.
-            let summary = &view.catalog.summaries[&space];
-            let mut is_cut = summary.has_cold && summary.last_pack != self.start.summaries[&space].last_pack;
-            let mut records = 0;
+            let (mut is_cut, mut records) = (false, 0);
             let retained = Retained::scan(view, space, topic, |record| {
                 records += 1;
-                is_cut |= record.cut_extent().is_some();
+                is_cut |= record.has_cut_single_key();
                 found.next_loss = found.next_loss.min(record.next_loss(eras.topic()));
                 found.has_bare_names |= !record.exists() && !record.is_vacant();
                 if (1..=last_life).contains(&record.life) {

@@ -11,8 +11,8 @@
 //!    removes the log's other commands, which name channels. Living messages stay where they are.
 //! 5. If a name has died, it rewrites the index, and waits until the old tables' files have gone.
 //! 6. It removes the spares, and has the log leave the last segment that was one. A closed segment has no old bytes.
-//! 7. It commits the cutoff as `erased_before`. If it has met a [cut](runnel_model::cold) extent, it commits no later time than that
-//!    shard's leader has resealed up to, and another pass follows once the leader has reached the cutoff.
+//! 7. It commits the cutoff as `erased_before`. If it has met a [cut](runnel_model::cold) extent with a single key, it commits no
+//!    later time than that shard's `resealed_before`, and another pass follows once its leader has resealed all such extents.
 //!
 //! After a crash the pass begins again, but first finishes step 4. What has been struck is not written twice.
 

@@ -96,7 +96,7 @@ pub struct TopicState {
     /// Some name has had a record but no channel, then or since. The end of such a name is no channel's death.
     #[prost(bool, tag = "7")]
     pub has_bare_names: bool,
-    /// None of its extents was [cut](runnel_model::cold). Format 6 did not look.
+    /// None of its extents with a single key was [cut](runnel_model::cold). Format 6 did not look.
     #[prost(bool, tag = "8")]
     pub is_uncut: bool,
 }

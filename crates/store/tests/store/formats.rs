@@ -81,6 +81,7 @@ fn an_extent_in_the_bucket() {
         offset: 7,
         length: 8,
         key: [9; 16],
+        erased: None,
     };
     let (mut encoded, mut commands, mut stored) = (Vec::new(), Vec::new(), Vec::new());
     extent.encode(&mut encoded);
@@ -92,6 +93,9 @@ fn an_extent_in_the_bucket() {
     Command::Resealed(5).encode(&mut commands);
     Command::Discount(Key { topic: TopicId(1), name: b"chat" }, Position::new(2, 3), 4).encode(&mut commands);
     assert_eq!(hex(&commands), "480549010463686174020304");
+    commands.clear();
+    ColdExtent { erased: Some(0), ..extent }.encode(&mut commands);
+    assert_eq!(hex(&commands), format!("0000{expected}"));
 
     let mut record = Record::default();
     record.send(&wire::Topic::default(), (2, 2), Default::default(), &mut 0).unwrap();

@@ -2,7 +2,8 @@
 
 use std::ffi::OsString;
 use std::fs;
-use std::net::SocketAddr;
+use std::io::{self, BufRead, BufReader, Read, Write};
+use std::net::{SocketAddr, TcpListener, TcpStream};
 use std::path::Path;
 use std::process::Command;
 
@@ -87,7 +88,41 @@ impl Bucket {
         endpoints.into_iter().chain(others).map(|(name, value)| (name.into(), value.into())).collect()
     }
 
+    /// The same as [`Bucket::introduce_to`], but through a proxy that dates all listed garbage years back.
+    pub fn introduce_much_later<'a>(&self, command: &'a mut Command) -> &'a mut Command {
+        let (listener, server) = (TcpListener::bind((self.address.ip(), 0)).unwrap(), self.address);
+        let url = format!("http://{}", listener.local_addr().unwrap());
+        std::thread::spawn(move || {
+            for client in listener.incoming().flatten() {
+                std::thread::spawn(move || backdate_garbage(client, server));
+            }
+        });
+        self.introduce_to(command).env("AWS_ENDPOINT_URL", &url).env("AWS_ENDPOINT_URL_S3", url)
+    }
+
     pub fn signal(&self, signal: Signal) {
         self.server.signal(signal);
     }
+}
+
+/// Passes one request on as HTTP/1.0, so that the answer comes whole and ends its connection.
+fn backdate_garbage(mut client: TcpStream, server: SocketAddr) -> io::Result<()> {
+    const DATE: &str = "<LastModified>";
+    let (mut request, mut server) = (BufReader::new(client.try_clone()?), TcpStream::connect(server)?);
+    let (mut line, mut answer, mut upstream) = (String::new(), Vec::new(), server.try_clone()?);
+    request.read_line(&mut line)?;
+    server.write_all(line.replace("HTTP/1.1", "HTTP/1.0").as_bytes())?;
+    std::thread::spawn(move || io::copy(&mut request, &mut upstream));
+    server.read_to_end(&mut answer)?;
+    if line.contains("list-type") {
+        let backdate = |entry: &str| match entry.split_once(DATE) {
+            Some((before, date)) if entry.contains(".listed") => format!("{before}{DATE}2001{}", &date[4..]),
+            _ => entry.to_owned(),
+        };
+        answer =
+            String::from_iter(String::from_utf8_lossy(&answer).split_inclusive("</Contents>").map(backdate))
+                .into();
+    }
+    client.write_all(&answer)?;
+    client.shutdown(std::net::Shutdown::Both)
 }
