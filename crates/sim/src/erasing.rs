@@ -75,7 +75,7 @@ impl World {
     }
 
     /// Erases, and requires that the files have no body but those that these channels retained before.
-    pub(crate) fn assert_erases(&mut self, subjects: &[Subject]) {
+    pub fn assert_erases(&mut self, subjects: &[Subject]) {
         let (client, mut retained) = (self.add_client(), BTreeSet::new());
         self.run_until("every call has ended", ERASING, |world| world.have_all_calls_ended());
         let scratch = [0, 1, 2].map(|number| Subject::new(UNRECORDED_TOPIC, &format!("s{number}")));
@@ -106,7 +106,8 @@ impl World {
             .into_iter()
             .filter(|&node| self.erasure(node).is_some() && self.cluster().member(node).is_some())
         {
-            for (file, bytes) in self.file_contents(node) {
+            for (file, mut bytes) in self.file_contents(node) {
+                self.undo_flips(node, &file, &mut bytes);
                 // The body of a message without headers follows their count, which is a zero.
                 let mut stored =
                     bytes.split(|&byte| byte == 0).filter(|it| is_long_body(it)).filter_map(number_of);

@@ -501,8 +501,10 @@ impl Node {
     }
 
     /// How many of its disk witnesses it has excused for their absence. It can't write without the others meanwhile.
+    ///
+    /// A pledged excuse counts, since an answer that is on its way can grant it even if the absent witness is back.
     pub fn excused_witnesses(&self) -> usize {
-        self.witnessing.excuse().witnesses.iter().filter(|&&node| self.witnessing.has_excused(node)).count()
+        self.witnessing.excuse().witnesses.len()
     }
 
     /// How many of its replicas are no voters yet. One that the shard is leaving counts too, unless it has

@@ -3,7 +3,7 @@
 use runnel_client::TopicChange;
 use runnel_client::protocol::{Operation, Suspension};
 use runnel_proto::wire::erasure_status::Obstacle;
-use runnel_sim::{ClientId, Setup, Subject, Terms, World};
+use runnel_sim::{ClientId, Damage, Setup, Subject, Terms, World};
 
 use crate::cast::*;
 
@@ -220,4 +220,19 @@ fn a_shard_without_a_majority_keeps_no_other_shard_s_data_from_being_erased() {
             assert!(running.iter().any(|&node| world.erasure(node).unwrap().is_overdue));
         },
     );
+}
+
+/// The check of erasure knows a body by its number, and a flipped digit gives a number that no channel retains.
+#[test]
+fn a_living_message_with_a_flipped_digit_does_not_pass_for_a_dead_one() {
+    play_briefly(|world, client| {
+        let subjects = [secret()];
+        let send = world.send(client, &subjects[0], 20_000);
+        world.outcome(send).unwrap();
+        world.run_for(seconds(1));
+        let mut numbers = (0..10).map(|number| format!("\0{number}......"));
+        let body = numbers.find(|body| world.disk_has(C, body.as_bytes())).unwrap();
+        assert!(world.damage_body(C, &body.as_bytes()[1..], Damage::Flip));
+        world.assert_erases(&subjects);
+    });
 }

@@ -1,5 +1,7 @@
 //! Restarts while half of a node's disk witnesses are down, what they cost, and the old disks that must not profit.
 
+use std::time::Duration;
+
 use runnel_client::NodeId;
 use runnel_sim::{ClientId, Setup, World};
 
@@ -190,4 +192,22 @@ fn one_vouch_releases_a_node_that_starts_beside_the_witness_that_it_had_excused(
         [B, C].into_iter().for_each(|node| world.vouch(node));
         world.sent(client);
     });
+}
+
+/// `runnel cluster wait` must not let an operator stop a node whose answer is about to grant an excuse.
+#[test]
+fn a_cluster_is_not_whole_while_an_excuse_may_yet_be_granted() {
+    for cut_for in (6_800..7_300).step_by(20) {
+        let mut world = World::ready(Setup::plain(3, 0));
+        let client = world.add_client();
+        world.sent(client);
+        world.slow_link(A, B, Duration::from_millis(40));
+        world.slow_link(C, B, Duration::from_millis(100));
+        world.cut(C, B);
+        world.run_for(Duration::from_millis(cut_for));
+        world.mend(C, B);
+        world.await_whole();
+        world.isolate(A);
+        send_for_longer_than_the_window(&mut world, client);
+    }
 }
