@@ -39,6 +39,9 @@ use outflow::{HandoffSlot, Paced};
 const MAX_HEAD_BYTES: usize = 32 << 10;
 /// Under way on one HTTP/2 connection.
 const MAX_REQUESTS: u32 = 256;
+/// Requests of one HTTP/2 connection that were cancelled before the node took them. More end the connection, which a proxy
+/// shares among many users, so all of its requests may come and go several times during a stall.
+const MAX_EARLY_RESETS: usize = 4 * MAX_REQUESTS as usize;
 /// What TLS, and again the system, may hold that is not yet on its way to a caller.
 const MAX_UNSENT_BYTES: usize = 16 << 10;
 /// After the system has had no socket to give.
@@ -145,6 +148,7 @@ async fn converse_in_tls(stream: TcpStream, tls: TlsAcceptor, routes: Router, se
 async fn converse_in_http2(stream: impl AsyncRead + AsyncWrite + Unpin, routes: Router, seat: Arc<Seat>) {
     let mut http = http2::Builder::new(tasks::Executor);
     http.max_concurrent_streams(MAX_REQUESTS).max_header_list_size(MAX_HEAD_BYTES as u32);
+    http.max_pending_accept_reset_streams(MAX_EARLY_RESETS);
     let connection_table = seat.connection_table.clone();
     let service = service_fn(move |request| Box::pin(answer(request, routes.clone(), seat.clone(), None)));
     let mut connection = Box::pin(http.serve_connection(TokioIo::new(stream), service));

@@ -74,10 +74,10 @@ impl Chunk {
         }
     }
 
-    /// Where the reader stands once it has this.
-    pub fn progress(&self) -> HeaderMap {
+    /// Where the reader stands once it has this, and is at `offset`.
+    pub fn progress(&self, offset: &str) -> HeaderMap {
         let mut progress = HeaderMap::new();
-        progress.insert(headers::NEXT_OFFSET, headers::value(self.next_bookmark()));
+        progress.insert(headers::NEXT_OFFSET, headers::value(offset));
         progress.extend(self.is_up_to_date().then_some((headers::UP_TO_DATE, headers::TRUE)));
         progress.extend(self.is_last().then_some((headers::CLOSED, headers::TRUE)));
         progress.extend(self.is_abandoned().then_some((headers::ABANDONED, headers::TRUE)));
@@ -85,28 +85,24 @@ impl Chunk {
     }
 
     /// A 200 that no cache keeps.
-    pub fn response(&self) -> Response {
-        self.response_with(self.body())
-    }
-
-    fn response_with(&self, body: Bytes) -> Response {
+    pub fn response(&self, body: Bytes, offset: &str) -> Response {
         let content_type = [(header::CONTENT_TYPE, headers::content_type(&self.form))];
-        (self.progress(), content_type, Body::from(body)).into_response()
+        (self.progress(offset), content_type, Body::from(body)).into_response()
     }
 
     /// A 200 with an ETag, or a 304 if the request names that.
-    pub fn tagged_response(&self, asked: &Asked, body: Bytes) -> Response {
+    pub fn tagged_response(&self, asked: &Asked, body: Bytes, offset: &str) -> Response {
         // A cache keeps the headers that a 304 leaves out, so the tag covers those that can come and go.
         let state = u8::from(self.is_up_to_date()) + u8::from(self.is_last());
         // A browser's cache may have the answer to a token that was shown more of a conversation, or less.
         let view = if asked.is_redacted() { "r" } else { "" };
-        let tag = format!("\"{}:{}:{state}{view}\"", self.after, self.next_bookmark());
+        let tag = format!("\"{}:{offset}:{state}{view}\"", self.after);
         let lists =
             asked.headers.get_all(header::IF_NONE_MATCH).into_iter().filter_map(|list| list.to_str().ok());
         let mut known = lists.flat_map(|list| list.split(',')).map(|tag| tag.trim().trim_start_matches("W/"));
         let response = match known.any(|known| known == tag || known == "*") {
-            true => (StatusCode::NOT_MODIFIED, self.progress()).into_response(),
-            false => self.response_with(body),
+            true => (StatusCode::NOT_MODIFIED, self.progress(offset)).into_response(),
+            false => self.response(body, offset),
         };
         ([(header::ETAG, headers::value(tag)), (header::CACHE_CONTROL, ASK_AGAIN)], response).into_response()
     }

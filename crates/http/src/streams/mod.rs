@@ -21,6 +21,7 @@ mod parts;
 mod preconditions;
 mod queues;
 mod read;
+mod seam;
 mod tally;
 mod trace;
 mod turns;

@@ -77,6 +77,7 @@ impl FromStr for Bookmark {
     type Err = Problem;
 
     fn from_str(text: &str) -> Result<Bookmark, Problem> {
+        let text = super::seam::unmarked(text);
         let (position, generation) = text.split_once('_').unwrap_or((text, "0"));
         match (position.parse(), generation.parse()) {
             (Ok(position), Ok(generation)) => Ok(Bookmark { position, generation }),

@@ -9,6 +9,7 @@ use runnel_client::{Bytes, Channel, Client, Code, Error, Follow};
 use super::asked::Asked;
 use super::chunk::Chunk;
 use super::offset::{Bookmark, Offset};
+use super::seam::Owed;
 use super::{Streams, headers, json, preconditions};
 use crate::Problem;
 
@@ -25,7 +26,13 @@ pub async fn catch_up(streams: &Streams, asked: &Asked) -> Result<Response, Prob
     let client = &streams.client(asked)?;
     let read = gather(client, &channel, offset.follow());
     let (chunk, body) = streams.reads.in_turn(asked, client, &channel, offset.position(), read).await?;
-    Ok(if offset == Offset::Now { chunk.response() } else { chunk.tagged_response(asked, body) })
+    let owed = Owed::of(asked.parameter("offset")?);
+    let (body, next) = owed.settle(&chunk, body, &chunk.next_bookmark().to_string(), false);
+    Ok(if offset == Offset::Now {
+        chunk.response(body, &next)
+    } else {
+        chunk.tagged_response(asked, body, &next)
+    })
 }
 
 /// Reads page after page, since the stock clients' catch-up mode takes one answer for the whole stream.

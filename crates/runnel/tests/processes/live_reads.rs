@@ -6,6 +6,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use futures_util::future::join_all;
+use http_body_util::BodyExt;
 use runnel_auth::{Action, KeySet, Signer};
 use runnel_bench::cluster::http_addresses;
 use runnel_bench::cluster::streams::{Connection, Event, Events, Route, text};
@@ -483,5 +484,72 @@ async fn text_that_is_cut_inside_characters_and_line_ends_reads_whole_from_every
     for (at, offset) in offsets.iter().enumerate() {
         let mut late = open(http[0], "text", &[("last-event-id", offset)]).await;
         assert_eq!(step(&mut late).await.0, shown[at..].concat());
+    }
+}
+
+/// One answer or one step of events, as text, and the offset after it.
+async fn read_in(mode: &str, address: SocketAddr, name: &str, offset: &str) -> (String, String) {
+    let route = format!("GET /v1/stream/{name}?offset={offset}{mode}");
+    if !mode.ends_with("sse") {
+        let answer = request(address, &route, &[], "").unwrap();
+        return (answer.body.clone(), answer.header("stream-next-offset").unwrap().into());
+    }
+    let mut connection = plain(address).connect().await.unwrap();
+    let mut events = Events::of(connection.ask(&route, &[], "").await.unwrap()).await.unwrap();
+    let mut text = String::new();
+    loop {
+        match in_time("an event", events.next()).await.unwrap().unwrap() {
+            Event { kind, data, .. } if kind == "data" => text += &data,
+            control => return (text, control.id),
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_reader_may_change_its_mode_inside_a_character() {
+    const MODES: [&str; 3] = ["", "&live=long-poll", "&live=sse"];
+    let (cluster, http) = watched_cluster(1);
+    let client = cluster.client().await;
+    let pieces: [&[u8]; 6] = [b"a\xe6", b"\x98\x8e\xf0", b"\x9f", b"", b"\x99", b"\x82b"];
+    request(http[0], "PUT /v1/stream/text", &[("content-type", "text/plain")], "").unwrap();
+    let mut offset = "-1".to_owned();
+    for (piece, shown) in pieces.into_iter().zip(["a", "明", "", "", "", "🙂b"]) {
+        client.send(("streams", "text"), piece).await.unwrap();
+        let first = read_in("", http[0], "text", &offset).await;
+        assert_eq!(first.0, shown);
+        for mode in MODES {
+            assert_eq!(read_in(mode, http[0], "text", &offset).await, first, "{mode}");
+        }
+        offset = first.1;
+        for mode in ["", "&live=sse"] {
+            assert_eq!(read_in(mode, http[0], "text", &offset).await, (String::new(), offset.clone()));
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn bytes_that_never_become_a_character_are_read_once() {
+    let (cluster, http) = watched_cluster(1);
+    let client = cluster.client().await;
+    let mut connection = plain(http[0]).connect().await.unwrap();
+    let mut read = async |name: &str, offset: &str| {
+        let answer =
+            connection.ask(&format!("GET /v1/stream/{name}?offset={offset}"), &[], "").await.unwrap();
+        let next = answer.headers()["stream-next-offset"].to_str().unwrap().to_owned();
+        (answer.into_body().collect().await.unwrap().to_bytes().to_vec(), next)
+    };
+    for (name, kind) in [("bare", "text/plain"), ("latin", "text/plain; charset=latin1")] {
+        request(http[0], &format!("PUT /v1/stream/{name}"), &[("content-type", kind)], "").unwrap();
+        let (mut text, mut offset) = (Vec::new(), "-1".to_owned());
+        for piece in [&b"caf\xe9"[..], b" th\xe9"] {
+            client.send(("streams", name), piece).await.unwrap();
+            let (body, next) = read(name, &offset).await;
+            assert_eq!(body.ends_with(b"\xe9"), name == "latin");
+            (text, offset) = ([text, body].concat(), next);
+        }
+        let closing = [("Stream-Closed", "true"), ("If-Match", &offset[..])];
+        assert_eq!(request(http[0], &format!("POST /v1/stream/{name}"), &closing, "").unwrap().status, 204);
+        let (rest, end) = read(name, &offset).await;
+        assert_eq!([text, rest, read(name, &end).await.0].concat(), b"caf\xe9 th\xe9");
     }
 }

@@ -38,6 +38,7 @@ impl FromStr for HeldOffset {
     type Err = Problem;
 
     fn from_str(text: &str) -> Result<HeldOffset, Problem> {
+        let text = crate::streams::seam::unmarked(text);
         let parse = || {
             let [position, token, round] = text.splitn(3, '.').collect::<Vec<_>>().try_into().ok()?;
             let (token, round) = (Token(headers::number(token)?), headers::number(round)?);

@@ -11,11 +11,12 @@ use super::hold::{self, HeldOffset};
 use super::renewal::Renewal;
 use super::shapes;
 use crate::Problem;
+use crate::streams::Streams;
 use crate::streams::asked::Asked;
 use crate::streams::chunk::Chunk;
 use crate::streams::live::{self, Live, STEP_BYTES, Source, Step};
 use crate::streams::offset::{Bookmark, Offset};
-use crate::streams::{Streams, headers};
+use crate::streams::seam::Owed;
 
 /// In milliseconds. A follow keeps its lease to the end of its wait, also if the reader has gone.
 const WAIT: u32 = 10_000;
@@ -80,9 +81,8 @@ async fn respond(
     if let Some(live) = live {
         return live.respond(asked, first, reader).await;
     }
-    let mut response = first.chunk.response();
-    response.headers_mut().insert(headers::NEXT_OFFSET, headers::value(first.offset));
-    Ok(response)
+    let (body, offset) = first.answer(&Owed::of(live::offset(asked)?));
+    Ok(first.chunk.response(body, &offset))
 }
 
 /// How far a reader has got.
@@ -147,6 +147,7 @@ impl Reader {
         }
         let mut step = Step::new(chunk);
         step.offset = self.offset(step.chunk.next_bookmark());
+        step.is_for_holder = matches!(self.place, Place::Held(_));
         step
     }
 

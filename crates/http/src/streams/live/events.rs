@@ -23,10 +23,10 @@ use serde_json::{Value, json};
 use tokio::time::{Instant, Sleep};
 
 use super::cursor::Cursor;
-use super::seam::{Seam, has_seams};
 use super::step::{Source, Step};
 use crate::Problem;
 use crate::listener::Exchange;
+use crate::streams::seam::{Owed, Seam, has_seams, only_continues};
 use crate::streams::{headers, json};
 
 /// Ends the id of the event which says that the channel is closed.
@@ -45,22 +45,18 @@ pub async fn respond(
     exchange: Arc<Exchange>,
     cursor: Cursor,
     is_text: bool,
+    owed: Owed,
     first: Step,
     source: impl Source,
 ) -> Result<Response, Problem> {
+    let seam = owed.into_seam();
+    let is_inside = seam.as_ref().is_some_and(|(_, seam)| seam.is_empty());
     let mut writer =
-        Writer { source, cursor, is_text, next: Some(Arc::new(first)), seam: None, is_done: false };
+        Writer { source, cursor, is_text, next: Some(Arc::new(first)), seam, is_inside, is_done: false };
     writer.find_seam().await?;
     let writes = stream::unfold(writer, async |mut writer| Some((writer.next().await?, writer)));
     let heartbeat = Box::pin(tokio::time::sleep(HEARTBEAT));
-    let events = Events {
-        exchange,
-        writes: Some(writes.boxed()),
-        rest: None,
-        heartbeat,
-        is_quiet: true,
-        has_begun: false,
-    };
+    let events = Events { exchange, writes: Some(writes.boxed()), rest: None, heartbeat, has_begun: false };
     let mut response = (HEADERS, Body::from_stream(events.map(Ok::<_, Infallible>))).into_response();
     if !is_text {
         response.headers_mut().insert(headers::SSE_ENCODING, HeaderValue::from_static("base64"));
@@ -93,8 +89,6 @@ struct Events {
     writes: Option<BoxStream<'static, Writing>>,
     rest: Option<Bytes>,
     heartbeat: Pin<Box<Sleep>>,
-    /// Since the heartbeat was last due.
-    is_quiet: bool,
     /// Whether the first step, which is always at hand and has an id, has been written.
     has_begun: bool,
 }
@@ -113,18 +107,16 @@ impl Stream for Events {
             events.writes = None;
             return Poll::Ready(Some(ended(&why.into())));
         }
-        if let Poll::Ready(writing) = writes.poll_next_unpin(context) {
-            let (first, rest) = writing.unzip();
-            (events.rest, events.is_quiet) = (rest.flatten(), false);
-            return Poll::Ready(first);
-        }
-        loop {
-            ready!(events.heartbeat.as_mut().poll(context));
-            events.heartbeat.as_mut().reset(Instant::now() + HEARTBEAT);
-            if std::mem::replace(&mut events.is_quiet, true) {
-                return Poll::Ready(Some(Bytes::from_static(b":\n\n")));
+        let (first, rest) = match writes.poll_next_unpin(context) {
+            Poll::Ready(writing) => writing.unzip(),
+            Poll::Pending => {
+                ready!(events.heartbeat.as_mut().poll(context));
+                (Some(Bytes::from_static(b":\n\n")), None)
             }
-        }
+        };
+        events.rest = rest.flatten();
+        events.heartbeat.as_mut().reset(Instant::now() + HEARTBEAT);
+        Poll::Ready(first)
     }
 }
 
@@ -137,6 +129,8 @@ struct Writer<S> {
     next: Option<Arc<Step>>,
     /// The seam of a text stream, and the position at which it lies.
     seam: Option<(Position, Seam)>,
+    /// The reader has had the start of a character by other means, and no other character has begun since.
+    is_inside: bool,
     is_done: bool,
 }
 
@@ -191,9 +185,19 @@ impl<S: Source> Writer<S> {
                 self.next = Some(step);
                 break;
             };
-            let data = match seam.is_empty() {
-                true => step.event.get_or_init(|| data(&step, &seam)).clone(),
-                false => data(&step, &seam),
+            let has_text = step.chunk.messages.iter().any(|it| !it.body.is_empty());
+            let next_seam =
+                (has_seams(&step.chunk) && (has_text || !seam.is_empty())).then(|| seam.after(&step.chunk));
+            let is_inside = self.is_inside && only_continues(&step.chunk);
+            let offset = match &next_seam {
+                _ if step.chunk.is_last() => step.offset.clone(),
+                _ if is_inside => format!("{}~", step.offset),
+                Some(seam) => seam.mark(&step.offset),
+                None => step.offset.clone(),
+            };
+            let data = match seam.is_empty() && !is_inside {
+                true => step.event.get_or_init(|| data(&step, &seam, &offset)).clone(),
+                false => data(&step, &seam, &offset),
             };
             if !text.is_empty() && text.len() + data.len() > WRITE_BYTES {
                 self.next = Some(step);
@@ -201,16 +205,15 @@ impl<S: Source> Writer<S> {
             }
             self.is_done = step.chunk.is_last();
             // Until some text has been written, the seam at the reader's offset has not been looked up.
-            let has_text = !seam.is_empty() || step.chunk.messages.iter().any(|it| !it.body.is_empty());
-            self.seam =
-                (has_seams(&step.chunk) && has_text).then(|| (step.chunk.next(), seam.after(&step.chunk)));
+            self.seam = next_seam.or(is_inside.then(Seam::default)).map(|seam| (step.chunk.next(), seam));
+            self.is_inside = is_inside;
             if data.len() > WRITE_BYTES {
-                control(&step, self.cursor, &mut text);
+                control(&step, &offset, self.cursor, &mut text);
                 return (data, Some(text.into()));
             }
             text.reserve(data.len() + 200);
             text.extend_from_slice(&data);
-            control(&step, self.cursor, &mut text);
+            control(&step, &offset, self.cursor, &mut text);
             if !self.is_done {
                 self.next = self.source.at_hand().filter(|step| step.is_news);
             }
@@ -219,7 +222,7 @@ impl<S: Source> Writer<S> {
     }
 }
 
-fn data(step: &Step, seam: &Seam) -> Bytes {
+fn data(step: &Step, seam: &Seam, offset: &str) -> Bytes {
     let chunk = &step.chunk;
     let body = match is_text(&chunk.form) {
         true if has_seams(chunk) => seam.join(&chunk.body(), chunk.is_last()).into(),
@@ -230,7 +233,7 @@ fn data(step: &Step, seam: &Seam) -> Bytes {
     if body.is_empty() && has_seams(chunk) {
         return Bytes::new();
     }
-    let mut text = format!("id:{}\nevent: data\n", step.offset).into_bytes();
+    let mut text = format!("id:{offset}\nevent: data\n").into_bytes();
     put_lines(&body, &mut text);
     text.push(b'\n');
     text.shrink_to_fit();
@@ -252,8 +255,8 @@ fn put_lines(mut body: &[u8], text: &mut Vec<u8>) {
     }
 }
 
-fn control(step: &Step, cursor: Cursor, text: &mut Vec<u8>) {
-    let (chunk, offset) = (&step.chunk, &step.offset);
+fn control(step: &Step, offset: &str, cursor: Cursor, text: &mut Vec<u8>) {
+    let chunk = &step.chunk;
     let mut put = |part: std::fmt::Arguments| text.write_fmt(part).expect("a vector takes anything");
     put(format_args!("id:{offset}{}\n", if chunk.is_last() { CLOSED_ID } else { "" }));
     put(format_args!("event: control\ndata:{{\"streamNextOffset\":\"{offset}\""));

@@ -5,7 +5,6 @@ mod events;
 mod feed;
 mod poll;
 mod reader;
-mod seam;
 mod step;
 
 use std::sync::Arc;
@@ -19,8 +18,10 @@ use super::Streams;
 use super::asked::Asked;
 use super::chunk::Chunk;
 use super::offset::{Bookmark, Offset};
+use super::seam::Owed;
 use crate::Problem;
 use cursor::Cursor;
+pub use events::is_text;
 pub use feed::Feeds;
 pub use reader::Reader;
 pub use step::{STEP_BYTES, Source, Step};
@@ -64,8 +65,9 @@ impl Live {
             true => {
                 // The head must go out before the channel has a content type, and most streams are text.
                 let is_text =
-                    self.awaits_creation && !first.chunk.exists() || events::is_text(&first.chunk.form);
-                events::respond(asked.exchange.clone(), self.cursor, is_text, first, source).await
+                    self.awaits_creation && !first.chunk.exists() || self::is_text(&first.chunk.form);
+                let owed = Owed::of(offset(asked)?);
+                events::respond(asked.exchange.clone(), self.cursor, is_text, owed, first, source).await
             }
             false => poll::respond(asked, self.cursor, first, source).await,
         }

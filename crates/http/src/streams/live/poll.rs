@@ -12,6 +12,7 @@ use super::step::{Source, Step};
 use crate::Problem;
 use crate::streams::asked::Asked;
 use crate::streams::headers;
+use crate::streams::seam::{Owed, has_seams};
 
 /// Well within what proxies wait for an answer.
 const WAIT: Duration = Duration::from_secs(15);
@@ -39,12 +40,12 @@ pub async fn respond(
     }
     asked.caller.confirm()?;
 
-    let (chunk, mut progress) = (&step.chunk, step.chunk.progress());
-    progress.insert(headers::NEXT_OFFSET, headers::value(&step.offset));
+    let (body, offset) = step.answer(&Owed::of(super::offset(asked)?));
+    let (chunk, mut progress) = (&step.chunk, step.chunk.progress(&offset));
     progress.extend((!chunk.is_last()).then(|| (headers::CURSOR, cursor.now().into())));
-    if chunk.messages.is_empty() {
+    if chunk.messages.is_empty() && (body.is_empty() || !has_seams(chunk)) {
         return Ok((StatusCode::NO_CONTENT, progress).into_response());
     }
     progress.insert(header::CONTENT_TYPE, headers::content_type(&chunk.form));
-    Ok((progress, step.body.get_or_init(|| chunk.body()).clone()).into_response())
+    Ok((progress, body).into_response())
 }

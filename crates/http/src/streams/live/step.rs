@@ -7,6 +7,7 @@ use serde_json::{Map, Value};
 
 use crate::Problem;
 use crate::streams::chunk::Chunk;
+use crate::streams::seam::Owed;
 
 /// The most that a live read asks for at once, so about the most that a reader holds who has stopped reading.
 pub const STEP_BYTES: u32 = 64 << 10;
@@ -16,12 +17,13 @@ pub struct Step {
     pub chunk: Chunk,
     /// From which the reader can go on once it has this.
     pub offset: String,
+    pub is_for_holder: bool,
     /// More fields for the control event.
     pub notes: Map<String, Value>,
     /// If not, it only says that a wait has ended, and nobody is told.
     pub is_news: bool,
     /// Its messages as a body and as an event, each made by the first reader who needs it.
-    pub(super) body: OnceLock<Bytes>,
+    body: OnceLock<Bytes>,
     pub(super) event: OnceLock<Bytes>,
     /// The same step with its messages listed one by one, which is made in the same way.
     pub listed: OnceLock<Arc<Step>>,
@@ -31,6 +33,7 @@ impl Step {
     pub fn new(chunk: Chunk) -> Step {
         Step {
             offset: chunk.next_bookmark().to_string(),
+            is_for_holder: false,
             notes: Map::new(),
             is_news: !chunk.messages.is_empty() || chunk.is_last(),
             body: OnceLock::new(),
@@ -38,6 +41,12 @@ impl Step {
             listed: OnceLock::new(),
             chunk,
         }
+    }
+
+    /// The body and the next offset of an answer that is no event.
+    pub fn answer(&self, owed: &Owed) -> (Bytes, String) {
+        let body = self.body.get_or_init(|| self.chunk.body()).clone();
+        owed.settle(&self.chunk, body, &self.offset, self.is_for_holder)
     }
 }
 

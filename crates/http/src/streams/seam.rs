@@ -1,14 +1,16 @@
-//! Text in events, where a message may end inside a character or between CR and LF.
+//! Text streams, in which a message may end inside a character or between CR and LF.
 //!
-//! A reader decodes each event alone. So a character goes out with the message in which it ends, and an LF that
-//! follows a CR is left out, since that CR has already ended the line. What a step needs to know of the text before it
-//! is its [`Seam`]. A reader that comes back at an offset gets that from the channel, so offsets need not carry it.
+//! A reader may decode each answer and each event alone. So a character goes out with the message in which it ends. An
+//! offset inside a character ends in `~` and the bytes that its reader is still owed, in hex, and the next read begins with those,
+//! in whichever mode. In events, an LF that follows a CR is left out too, since that CR has already ended the line.
+//!
+//! What a step needs to know of the text before it is its [`Seam`]. Events look that up in the channel if the offset has none.
 
-use runnel_client::{Channel, Client, Code, Position, Start};
+use runnel_client::{Bytes, Channel, Client, Code, Form, Position, Start};
 
+use super::chunk::Chunk;
+use super::{json, live};
 use crate::Problem;
-use crate::streams::chunk::Chunk;
-use crate::streams::json;
 
 /// Of a character that is not yet complete.
 const MAX_BYTES: usize = 3;
@@ -27,6 +29,11 @@ impl Seam {
 
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
+    }
+
+    /// An offset with the beginning of a character, if that is what this is.
+    pub fn mark(&self, offset: &str) -> String {
+        if self.is_empty() || self.0 == b"\r" { offset.to_owned() } else { marked(offset, &self.0) }
     }
 
     /// The text of the event for `body`, which follows this seam. At a channel's end nothing is held back.
@@ -73,9 +80,78 @@ impl Seam {
     }
 }
 
+/// What a request's offset says that its reader is owed of the messages up to its position.
+#[derive(Clone, Debug, Default)]
+pub struct Owed(Option<(Position, Seam)>);
+
+impl Owed {
+    pub fn of(offset: Option<&str>) -> Owed {
+        let Some((offset, Some(seam))) = offset.map(split) else { return Owed::default() };
+        let position = offset.split(['_', '.']).next().and_then(|position| position.parse().ok());
+        Owed(position.map(|position| (position, seam)))
+    }
+
+    pub fn into_seam(self) -> Option<(Position, Seam)> {
+        self.0
+    }
+
+    /// Gives the body and the offset of an answer that is no event. `body` and `offset` are those of the chunk itself.
+    ///
+    /// Nothing is held back from a holder, since it commits whole messages, and its successor would not be owed the rest.
+    pub fn settle(&self, chunk: &Chunk, body: Bytes, offset: &str, is_holder: bool) -> (Bytes, String) {
+        if !has_seams(chunk) {
+            return (body, offset.to_owned());
+        }
+        // A holder may be given messages again.
+        let owed = self.0.as_ref().filter(|(at, _)| *at == chunk.after).map(|(_, seam)| &seam.0[..]);
+        let text = owed.filter(|it| !it.is_empty()).map_or(body.clone(), |it| [it, &body].concat().into());
+        let whole = whole_characters(&text).len();
+        // A few bytes from the middle of a character do not show whether it has ended.
+        let is_inside = whole < text.len()
+            || text.len() < MAX_BYTES
+                && text.iter().all(|&byte| is_continuation(byte))
+                && (owed.is_some() || !text.is_empty());
+        if !is_inside || chunk.is_last() {
+            return (text, offset.to_owned());
+        }
+        let end = if is_holder || !may_be_utf8(&chunk.form) { text.len() } else { whole };
+        (text.slice(..end), marked(offset, &text[end..]))
+    }
+}
+
+fn marked(offset: &str, owed: &[u8]) -> String {
+    format!("{offset}~{}", String::from_iter(owed.iter().map(|byte| format!("{byte:02x}"))))
+}
+
+/// Takes the mark from an offset. A bad one is left, so that the offset is refused.
+fn split(text: &str) -> (&str, Option<Seam>) {
+    let Some((offset, hex)) = text.split_once('~') else { return (text, None) };
+    let byte = |at| u8::from_str_radix(hex.get(at..at + 2)?, 16).ok();
+    match (0..hex.len()).step_by(2).map(byte).collect::<Option<Vec<u8>>>() {
+        Some(owed) if whole_characters(&owed).is_empty() => (offset, Some(Seam(owed))),
+        _ => (text, None),
+    }
+}
+
+/// An offset without the bytes that its reader is owed.
+pub fn unmarked(offset: &str) -> &str {
+    split(offset).0
+}
+
+fn may_be_utf8(form: &Form) -> bool {
+    let mut parameters = form.content_type.split(';').skip(1).filter_map(|it| it.split_once('='));
+    let charset = parameters.find(|(name, _)| name.trim().eq_ignore_ascii_case("charset"));
+    charset.is_none_or(|(_, value)| value.trim().trim_matches('"').eq_ignore_ascii_case("utf-8"))
+}
+
 /// Whether a chunk's messages are pieces of one text.
 pub fn has_seams(chunk: &Chunk) -> bool {
-    super::events::is_text(&chunk.form) && !json::is_json(&chunk.form.content_type)
+    live::is_text(&chunk.form) && !json::is_json(&chunk.form.content_type)
+}
+
+/// Whether a chunk is text in which no character begins.
+pub fn only_continues(chunk: &Chunk) -> bool {
+    has_seams(chunk) && chunk.messages.iter().all(|it| it.body.iter().all(|&byte| is_continuation(byte)))
 }
 
 fn is_continuation(byte: u8) -> bool {
@@ -94,7 +170,7 @@ fn whole_characters(text: &[u8]) -> &[u8] {
 #[cfg(test)]
 mod tests {
     use proptest::prelude::*;
-    use runnel_client::{Bytes, wire};
+    use runnel_client::wire;
 
     use super::*;
 
@@ -112,6 +188,14 @@ mod tests {
                 seam = seam.after(&Chunk::from(runnel_client::Followed { messages, ..Default::default() }));
             }
             prop_assert_eq!(read, decode(text.into_bytes()));
+        }
+    }
+
+    #[test]
+    fn only_the_beginning_of_a_character_is_taken_for_a_mark() {
+        assert_eq!(["7-1~", "7-1~e6", "7-1~f09f99"].map(unmarked), ["7-1"; 3]);
+        for bad in ["7-1~e", "7-1~0d", "7-1~41e6", "7-1~e6988e", "7-1~é", "7-1~e6~e6"] {
+            assert_eq!(unmarked(bad), bad);
         }
     }
 
