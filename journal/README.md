@@ -216,6 +216,7 @@ When you add an entry, add one line for it to the list where it belongs.
 - [1481](1481-merged-commits.md) A commit that nobody awaits may wait 250 ms to be merged with the next ones.
 - [1482](1482-a-cheaper-client.md) Six changes cut the instructions for a token by 40%, which is short of the goal.
 - [1920](1920-writers.md) A writer streams an answer with one outcome, and every library merges commits. The goals for a token's CPU time were missed.
+- [3541](3541-stored-positions-as-conditions.md) Appends and skips check a position's generation as reads do, and positions bring their own.
 
 ## Streams and HTTP
 
@@ -233,6 +234,8 @@ When you add an entry, add one line for it to the list where it belongs.
 - [1360](1360-bursts-of-the-stock-producer.md) An array that is too large for one append is stored in parts, which the shard counts within their producer's seq.
 - [1361](1361-a-stop-that-fails-no-append.md) A stopping node serves its open connections until their callers have dropped them.
 - [1362](1362-characters-split-between-appends.md) A character that is split between appends goes out with the message in which it ends.
+- [3542](3542-forgotten-producers.md) A Bloom filter and one epoch fence the producers that a stream has forgotten.
+- [3543](3543-offsets-inside-a-character.md) An offset inside a character carries the bytes that its reader is owed.
 
 ## Security
 
@@ -295,3 +298,4 @@ When you add an entry, add one line for it to the list where it belongs.
 - [1882](1882-large-pools-share-out-the-shards.md) A large pool's members each join a random part of the shards.
 - [1800](1800-a-client-for-go.md) Go runs the shared core as WebAssembly.
 - [1810](1810-the-last-measurements.md) Three nodes and Kafka both hold 2M a second, and the disk stalls Kafka beyond that.
+- [3540](3540-two-fresh-seeds.md) One failed seed was a status that hid a pledged excuse, and the other a flipped digit that fooled the judge.

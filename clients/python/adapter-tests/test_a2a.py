@@ -6,8 +6,11 @@ import asyncio
 import contextlib
 import itertools
 import math
+import os
+import subprocess
 import uuid
 from collections.abc import AsyncIterator
+from pathlib import Path
 from typing import Any
 
 import httpx
@@ -43,6 +46,7 @@ from a2a.utils.errors import TaskNotFoundError, UnsupportedOperationError
 from a2a_replica import CountingAgent, agent_card
 from conftest import PATIENCE, Spawn, kill_leader, until
 from google.protobuf.message import DecodeError
+from stored_node import ADDRESS, node
 
 import runnel
 from runnel.adapters._records import RecordLog
@@ -99,6 +103,22 @@ async def test_of_several_saves_from_one_version_exactly_one_wins(store: RunnelT
         assert outcomes[winner].is_after(version)
         stored, version = await store.get("task", CONTEXT), outcomes[winner]
         assert (stored.task, stored.version) == (rivals[winner], version)
+
+
+async def test_a_version_that_a_restore_has_undone_conflicts_and_a_new_one_does_not(tmp_path: Path) -> None:
+    program, archive, restored = os.environ["RUNNEL"], str(tmp_path / "archive"), tmp_path / "restored"
+    async with node(tmp_path / "original") as client:
+        kept = await save(RunnelTaskStore(client), task(WORKING, "kept"))
+        subprocess.run([program, "backup", "--to", archive, "--servers", ADDRESS], check=True)
+        lost = await save(RunnelTaskStore(client), task(WORKING, "lost"), kept)
+    place = ["--address", ADDRESS, "--data", str(restored)]
+    subprocess.run([program, "restore", "--as-copy", "--from", archive, *place], check=True)
+    async with node(restored) as client:
+        store = RunnelTaskStore(client)
+        new = await save(store, task(WORKING, "new"), (await store.get("task", CONTEXT)).version)
+        with pytest.raises(ConcurrentTaskModificationError):
+            await save(store, task(WORKING, "after the lost one"), lost)
+        assert (await save(store, task(COMPLETED), new)).is_after(new)
 
 
 async def test_a_cancel_needs_no_version_but_does_not_change_a_terminal_or_absent_task(

@@ -8,11 +8,13 @@ from __future__ import annotations
 
 import asyncio
 import dataclasses
+import subprocess
 import uuid
+from pathlib import Path
 from typing import Any
 
 import pytest
-from cluster import PATIENCE
+from cluster import PATIENCE, PROGRAM, Cluster, free_ports
 
 import runnel
 from runnel.turns import Turns
@@ -76,3 +78,42 @@ async def test_a_generation_without_a_position_is_ignored(client: runnel.Client)
     await client.send(name, "first")
     answer = await client.follow(name, generation=runnel.ANY_GENERATION)
     assert [it.text for it in answer.messages] == ["first"]
+
+
+async def test_after_a_restore_only_positions_with_their_generation_are_met(tmp_path: Path) -> None:
+    archive, address = str(tmp_path / "archive"), f"127.0.0.1:{free_ports(1)[0]}"
+    with Cluster(tmp_path, shards=1) as original:
+        async with original.client() as client:
+            await client.send("chat", "kept")
+            subprocess.run([PROGRAM, "backup", "--to", archive], env=original.environment(), check=True)
+            lost = (await client.append("chat", "lost")).end
+    data = ["--data", str(tmp_path / "restored")]
+    restore = [PROGRAM, "restore", "--as-copy", "--from", archive, "--address", address, *data]
+    subprocess.run(restore, check=True)
+    with subprocess.Popen([PROGRAM, "serve", "--listen", address, *data]) as node:
+        try:
+            async with runnel.Client(address, timeout=PATIENCE) as client:
+                await check_stored_position(client, lost)
+        finally:
+            node.kill()
+
+
+async def check_stored_position(client: runnel.Client, lost: runnel.Position) -> None:
+    appended, info = await client.append("chat", "new"), await client.inspect("chat")
+    page, followed = await client.read("chat"), await client.follow("chat")
+    assert info.last is not None and followed.end is not None
+    await client.skip("chat", page.messages[0])
+    for call in (
+        lambda: client.append("chat", "x", expected_last=lost),
+        lambda: client.append("chat", "x", expected_unread=lost),
+        lambda: client.skip("chat", lost),
+    ):
+        with pytest.raises(runnel.Refused) as refusal:
+            await call()
+        assert refusal.value.code == runnel.Code.NOT_HELD
+    ends = [appended.end, info.last, page.end, followed.end]
+    for fresh in [*ends, page.messages[-1].position, followed.messages[-1].position]:
+        assert fresh == lost
+        await client.append("chat", expected_last=fresh, expected_unread=fresh)
+    await client.append("chat", expected_last=lost, generation=info.generation)
+    await client.skip("chat", page.messages[-1])

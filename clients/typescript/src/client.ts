@@ -27,6 +27,7 @@ import {
   append,
   appendedFrom,
   follow,
+  generationFor,
 } from "./streams.js";
 import { Tls, type TlsOptions } from "./tls.js";
 import type { ChannelInfo, Location, Message, Page, Paused, Position, Stats } from "./values.js";
@@ -355,10 +356,17 @@ export class Client implements AsyncDisposable {
    * As an operator, commits a group's first unread message, and ends its back-off or parking. It is refused with
    * `WRONG_POSITION` unless that message is the one named. Without a group, it is for the default one.
    */
-  skip(channel: string, message: Message | Position, options: GroupOptions = {}): Promise<void> {
-    return limits.attemptWith(options, limits.GROUP_OPTIONS, () =>
-      this.#ask(channel, { $case: "skip", value: limits.position(message) }, ignore, options, options.group),
-    );
+  skip(
+    channel: string,
+    message: Message | Position,
+    options: GroupOptions & Pick<ReadOptions, "generation"> = {},
+  ): Promise<void> {
+    return limits.attemptWith(options, [...limits.GROUP_OPTIONS, "generation"], () => {
+      const subject = limits.onChannel(channel, options.topic, options.group);
+      const call = new Call(subject, { $case: "skip", value: limits.position(message) });
+      call.wire.skipGeneration = generationFor(options.generation, message);
+      return this.#engine.ask(call, ignore, options);
+    });
   }
 
   /** Replays one page, and moves nothing. */

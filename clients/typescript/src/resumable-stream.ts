@@ -379,7 +379,7 @@ async function appendDespiteOutage(
     } catch (error) {
       // Only the writer adds a message without closing the channel, so this one is an earlier try's.
       const found = error instanceof ConditionFailed ? error.appended : undefined;
-      if (mayBeStored && found && !found.closed && found.end.compare(next) === 0) return next;
+      if (mayBeStored && found && !found.closed && found.end.compare(next) === 0) return found.end;
       if (!isTransient(error) || performance.now() > deadline) throw error;
       mayBeStored ||= error instanceof Unknown;
     }

@@ -11,6 +11,7 @@ import {
   type Position,
   formFrom,
   heldFrom,
+  noteGeneration,
   pageGenerations,
   positionFrom,
 } from "./values.js";
@@ -30,6 +31,7 @@ export const APPEND_OPTIONS = [
   "producer",
   "expectedLast",
   "expectedUnread",
+  "generation",
 ];
 export const FOLLOW_OPTIONS = [
   ...limits.CALL_OPTIONS,
@@ -79,6 +81,8 @@ export interface AppendOptions extends CallOptions {
   expectedLast?: Position | "any";
   /** A message that the group `default` must not have committed or skipped. */
   expectedUnread?: Position | undefined;
+  /** That of the answer which gave those positions, as for `read`. */
+  generation?: number | undefined;
 }
 
 /** The answer to an append. If a condition was not met, it comes inside a `ConditionFailed`. */
@@ -90,6 +94,8 @@ export interface Appended {
   readonly closed: boolean;
   /** The producer's epoch with `STALE_EPOCH`, the seq that is due with `GAP`, and otherwise its highest. */
   readonly producer: number;
+  /** Store it with `end` if you store that. */
+  readonly generation: number;
 }
 
 /** The timeout counts from the end of the wait. */
@@ -154,6 +160,7 @@ export function append(
     order: short("an order", order, 0),
     expectedLast: expectedLastOf(options),
     expectedUnread: expectedUnread === undefined ? undefined : limits.position(expectedUnread),
+    expectedGeneration: generationFor(options.generation, options.expectedLast, expectedUnread),
     producer:
       producer === undefined
         ? undefined
@@ -166,8 +173,28 @@ export function append(
   return new Call(subject, { $case: "append", value });
 }
 
-export function appendedFrom({ verdict, end, closed, producer }: wire.Appended): Appended {
-  return { verdict, end: positionFrom(end), closed, producer: Number(producer) };
+/** The generation that the caller has named, or else the earliest of those that its positions bring. */
+export function generationFor(
+  named: number | undefined,
+  ...positions: (Position | Message | "any" | undefined)[]
+): bigint | undefined {
+  if (named !== undefined) return BigInt(limits.integer("a generation", named));
+  const brought = positions
+    .filter((given) => typeof given === "object")
+    .map((given) => pageGenerations.get("position" in given ? given.position : given) ?? 0);
+  return brought.length && Math.min(...brought) ? BigInt(Math.min(...brought)) : undefined;
+}
+
+export function appendedFrom({
+  verdict,
+  closed,
+  producer,
+  generation,
+  ...appended
+}: wire.Appended): Appended {
+  const end = positionFrom(appended.end);
+  noteGeneration(generation, [end]);
+  return { verdict, end, closed, producer: Number(producer), generation: Number(generation) };
 }
 
 /** Throws if it is refused on the spot. */
@@ -217,7 +244,7 @@ function followedFrom(answer: wire.Followed, messages: Message[]): Followed {
     formFrom(answer.form),
   ];
   const nextAfter = messages.at(-1)?.position ?? after;
-  if (answer.generation) pageGenerations.set(nextAfter, Number(answer.generation));
+  noteGeneration(answer.generation, [after, end], messages);
   return {
     messages,
     after,

@@ -170,6 +170,8 @@ export interface ChannelInfo {
   readonly groups: ReadonlyMap<string, GroupInfo>;
   readonly location: Location;
   readonly form: Form;
+  /** Store it with any of these positions that you store. */
+  readonly generation: number;
 }
 
 /** Durations are milliseconds. */
@@ -258,14 +260,26 @@ export function formFrom(form: wire.Form | undefined): Form {
  */
 export const ANY_GENERATION: number = Number.MAX_SAFE_INTEGER;
 
-/** The generation of each `nextStart` and `nextAfter`. A salvage or a restore gives positions to other messages. */
+/** The generation of the answer that gave a position. A salvage or a restore gives positions to other messages. */
 export const pageGenerations = new WeakMap<object, number>();
+
+/** Has an answer's positions bring its generation to any call that takes them. */
+export function noteGeneration(
+  generation: bigint,
+  positions: (Position | undefined)[],
+  messages: Message[] = [],
+): void {
+  if (!generation) return;
+  for (const position of [...positions, ...messages.map((message) => message.position)]) {
+    if (position?.life) pageGenerations.set(position, Number(generation));
+  }
+}
 
 export function pageFrom(page: wire.Page, messages: Message[]): Page {
   const [last, end] = [messages.at(-1)?.position, positionFrom(page.end)];
   const nextStart = last && last.compare(end) < 0 ? last.next() : undefined;
   const generation = Number(page.generation);
-  if (nextStart) pageGenerations.set(nextStart, generation);
+  noteGeneration(page.generation, [nextStart, end], messages);
   return { messages, end, nextStart, generation };
 }
 
@@ -282,11 +296,14 @@ export function channelFrom(info: wire.ChannelInfo): ChannelInfo {
       },
     ],
   );
+  const [first, last] = [info.first && positionFrom(info.first), info.last && positionFrom(info.last)];
+  noteGeneration(info.generation, [first, last, ...groups.map(([, group]) => group.committed)]);
   return {
     name: textFrom(info.name),
     exists: info.exists,
-    first: info.first && positionFrom(info.first),
-    last: info.last && positionFrom(info.last),
+    first,
+    last,
+    generation: Number(info.generation),
     activeAtMs: Number(info.activeAt),
     unreadBytes: Number(info.unreadBytes),
     unreadSinceMs: Number(info.unreadSince),

@@ -25,6 +25,7 @@ pub(crate) enum Expected {
     Sent,
     Appended {
         has_messages: bool,
+        has_bare_position: bool,
     },
     Followed,
     Held,
@@ -42,7 +43,10 @@ impl Expected {
     pub fn of(call: &wire::Call) -> Expected {
         match &call.kind {
             Some(Kind::Send(_)) => Expected::Sent,
-            Some(Kind::Append(append)) => Expected::Appended { has_messages: !append.messages.is_empty() },
+            Some(Kind::Append(append)) => Expected::Appended {
+                has_messages: !append.messages.is_empty(),
+                has_bare_position: runnel_client_core::has_bare_position(append),
+            },
             Some(Kind::Follow(_)) => Expected::Followed,
             Some(Kind::Attach(_) | Kind::Lease(_)) => Expected::Held,
             Some(Kind::Suspend(_) | Kind::Fail(_)) => Expected::Paused,
@@ -63,7 +67,9 @@ pub(crate) fn channel(topic: Bytes, name: Bytes, group: Bytes) -> Channel {
 }
 
 pub(crate) fn operation(call: wire::Call) -> Result<Operation, Malformed> {
-    let wire::Call { shard, topic, channel: name, group, token, lease_condition, kind, .. } = call;
+    let wire::Call {
+        shard, topic, channel: name, group, token, lease_condition, skip_generation, kind, ..
+    } = call;
     let kind = match kind {
         None => return Ok(Operation::Ready),
         Some(Kind::List(wire::List { prefix, after, unread, .. })) => {
@@ -85,7 +91,7 @@ pub(crate) fn operation(call: wire::Call) -> Result<Operation, Malformed> {
         },
         Kind::Suspend(suspend) => Operation::Suspend(channel, suspension(&suspend)?),
         Kind::Resume(_) => Operation::Resume(channel),
-        Kind::Skip(position) => Operation::Skip(channel, position),
+        Kind::Skip(position) => Operation::Skip(channel, position, skip_generation),
         Kind::Read(read) if read.may_end_early => Operation::ReadSome(channel, start(&read), read.limit),
         Kind::Read(read) => Operation::Read(channel, start(&read), read.limit),
         Kind::Inspect(_) => Operation::Inspect(channel),
@@ -203,7 +209,10 @@ pub(crate) fn write_reply(call: u64, expected: Expected, reply: Reply, events: &
             return Event::Sent { call, life, seq }.write(events);
         }
         (Expected::Done, Reply::Done) => return Event::Done { call }.write(events),
-        (Expected::Appended { has_messages }, Reply::Appended(appended)) => {
+        (Expected::Appended { has_messages, has_bare_position }, Reply::Appended(appended)) => {
+            if has_bare_position && let Err(failure) = Reply::Appended(appended).check_bare_position() {
+                return write_failure(call, failure, events);
+            }
             if let Err(failure) = Reply::Appended(appended).check_verdict(has_messages) {
                 let (error, appended) = (&failure.error().encode_to_vec(), &appended.encode_to_vec());
                 return Event::Unmet { call, error, appended }.write(events);

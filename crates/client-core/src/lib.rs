@@ -55,7 +55,7 @@ pub use config::{Access, Config, Secret};
 pub use hold::Preview;
 pub use machine::{Location, Machine, Stats, Until};
 pub use message::{ANY_GENERATION, Held, HoldEvent, Message, Page, Start};
-pub use operation::{HoldOperation, LeaseOperation, Operation, Suspension};
+pub use operation::{HoldOperation, LeaseOperation, Operation, Suspension, has_bare_position};
 pub use outcome::{Failure, Outcome, Reply};
 pub use pool::{Lent, Pool};
 pub use time::Instant;

@@ -40,8 +40,8 @@ pub enum Operation {
     Suspend(Channel, Suspension),
     /// Resumes the channel as an operator.
     Resume(Channel),
-    /// Skips the first unread message of the channel's group, which must be this one.
-    Skip(Channel, Position),
+    /// Skips the first unread message of the channel's group, which must be this one of this generation.
+    Skip(Channel, Position, Option<u64>),
     /// Fails the lease with this token, and says why.
     FailLease(Channel, Token, String, Option<u64>),
     /// Reads a page of at most so many messages.
@@ -208,8 +208,10 @@ impl Operation {
                 check_message(&body, &headers)?;
                 (channel, Kind::Send(wire::Send { body, headers }))
             }
-            Operation::Append(channel, append) => {
+            Operation::Append(channel, mut append) => {
                 check_append(&append)?;
+                append.expected_generation = named_position(&append)
+                    .and_then(|it| generation_to_check(it, append.expected_generation));
                 (channel, Kind::Append(append))
             }
             Operation::Follow(channel, mut follow) => {
@@ -228,7 +230,11 @@ impl Operation {
             Operation::Attach(channel) => (channel, Kind::Attach(wire::Attach { window, loan: None })),
             Operation::Suspend(channel, suspension) => (channel, suspension.into_kind(None)),
             Operation::Resume(channel) => (channel, Kind::Resume(Empty {})),
-            Operation::Skip(channel, message) => (channel, Kind::Skip(message)),
+            Operation::Skip(channel, message, generation) => {
+                channel.check()?;
+                let skip_generation = generation_to_check(message, generation);
+                return Ok(wire::Call { skip_generation, ..channel.into_call(Kind::Skip(message)) });
+            }
             Operation::FailLease(channel, token, reason, round) => {
                 let call = leased(channel, token, LeaseOperation::Hold(HoldOperation::Fail))?;
                 return Ok(wire::Call { kind: Some(fail(&reason, round, false)), ..call });
@@ -316,6 +322,17 @@ fn leased(channel: Channel, token: Token, operation: LeaseOperation) -> Result<w
 /// A position without a generation may have been stored before any restore, so it counts only if none has undone it.
 fn generation_to_check(position: Position, generation: Option<u64>) -> Option<u64> {
     generation.or(Some(0)).filter(|&generation| generation != ANY_GENERATION && position.life != 0)
+}
+
+/// One of the messages that an append names in a condition or as a bound.
+fn named_position(append: &wire::Append) -> Option<Position> {
+    let trimmed = append.effects.and_then(|effects| effects.trim_through);
+    [append.expected_last, append.expected_unread, trimmed].into_iter().flatten().find(|it| it.life != 0)
+}
+
+/// Whether an append names a message without a generation. Its answer then needs [`Reply::check_bare_position`](crate::Reply::check_bare_position).
+pub fn has_bare_position(append: &wire::Append) -> bool {
+    append.expected_generation.is_none() && named_position(append).is_some()
 }
 
 fn read(start: Start, limit: u32, may_end_early: bool) -> Kind {

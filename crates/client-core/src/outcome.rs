@@ -85,6 +85,22 @@ impl Reply {
         }
     }
 
+    /// Refuses an append whose position had no generation and was not met, if the channel has outlived a restore or a salvage.
+    /// No new position is met there without one, so a loop that tries again at `WRONG_POSITION` would never end.
+    pub fn check_bare_position(self) -> Outcome<Reply> {
+        match &self {
+            Reply::Appended(it) if it.verdict() == Verdict::WrongPosition && it.generation != 0 => {
+                let why = format!(
+                    "the channel has been restored or salvaged, and is not known to be at that position; read it \
+                     again, and name generation {} with a position that you have got since",
+                    it.generation
+                );
+                Err(Failure::Refused(Error::new(Code::NotHeld, why)))
+            }
+            _ => Ok(self),
+        }
+    }
+
     /// Copies what would otherwise share the memory of the answer's frame.
     pub(crate) fn from_wire(answer: Option<answer::Kind>) -> Outcome<Reply> {
         let own = |info: ChannelInfo| ChannelInfo { name: Bytes::copy_from_slice(&info.name), ..info };

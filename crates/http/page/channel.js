@@ -28,7 +28,7 @@ function failure(group, channel, skip) {
   const message = position({ life: channel.last.life, seq: readUpTo(group, channel.last) + 1 });
   return [
     h(".note", h("bdi", group.failure_reason || "No reason was given.")),
-    h("button", { click: () => skip(group.name, message) }, `Skip message ${message}`),
+    h("button", { click: () => skip(group.name, message, channel.generation) }, `Skip message ${message}`),
   ];
 }
 
@@ -106,8 +106,8 @@ export function channel(main, query) {
     await refresh();
   }
 
-  function skip(group, message) {
-    if (confirm(`The group ${group} will never get message ${message}. Skip it?`)) act("skip", () => "Skipped.", { group, message });
+  function skip(group, message, generation) {
+    if (confirm(`The group ${group} will never get message ${message}. Skip it?`)) act("skip", () => "Skipped.", { group, message, generation });
   }
 
   async function showDeletedTopic() {

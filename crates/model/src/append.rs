@@ -33,6 +33,8 @@ const HAS_EFFECTS: u8 = 16;
 const STEERS_TURN: u8 = 32;
 const HAS_EXPECTED_LIFE: u8 = 64;
 const HAS_RESERVE: u8 = 128;
+/// Set in each entry with a producer or a generation. See [`Terms::is_of_format_7`].
+const IS_AFTER_FORMAT_7: u16 = 256;
 
 /// More than a stop takes with the longest id and key.
 const STEERING_BYTES: usize = 4 << 10;
@@ -56,7 +58,7 @@ pub struct Append<'a> {
     pub key: Key<'a>,
     /// Its conditions.
     pub terms: Terms<'a>,
-    /// The generation in which its caller saw the last position that it expects.
+    /// The generation in which its caller saw the positions that it names.
     pub expected_generation: Option<u64>,
     /// What else it does, and to which group.
     pub effects: Option<(GroupId, wire::Effects)>,
@@ -83,14 +85,18 @@ impl<'a> Append<'a> {
         let effects_flag = if append.effects.is_some() { HAS_EFFECTS } else { 0 };
         let life_flag = if append.expected_life != 0 { HAS_EXPECTED_LIFE } else { 0 };
         let steering_flag = if steers_turn(append) { STEERS_TURN | HAS_RESERVE } else { 0 };
+        let format_flag = if producer_flag | generation_flag != 0 { IS_AFTER_FORMAT_7 } else { 0 };
         out.number(
-            life_flag
-                | steering_flag
-                | producer_flag
-                | expected_last_flag
-                | expected_unread_flag
-                | generation_flag
-                | effects_flag,
+            format_flag
+                | u16::from(
+                    life_flag
+                        | steering_flag
+                        | producer_flag
+                        | expected_last_flag
+                        | expected_unread_flag
+                        | generation_flag
+                        | effects_flag,
+                ),
         );
         if let Some(producer) = Producer::of(append) {
             producer.encode(out);
@@ -129,7 +135,11 @@ impl<'a> Append<'a> {
         let reader = &mut Reader(bytes);
         let key = Key { topic: TopicId(reader.number()?), name: reader.string()? };
         let mode = Mode::try_from(reader.number::<i32>()?).map_err(|_| Malformed)?;
-        let (form, order, flags) = (decode_form(reader)?, reader.string()?, reader.number::<u8>()?);
+        let (form, order, flags) = (decode_form(reader)?, reader.string()?, reader.number::<u16>()?);
+        let (is_after_format_7, flags) = (
+            flags & IS_AFTER_FORMAT_7 != 0,
+            u8::try_from(flags & !IS_AFTER_FORMAT_7).map_err(|_| Malformed)?,
+        );
         let producer = (flags & HAS_PRODUCER != 0).then(|| Producer::decode(reader)).transpose()?;
         let expected_last = match flags & HAS_EXPECTED_LAST {
             0 => None,
@@ -158,6 +168,7 @@ impl<'a> Append<'a> {
             expected_life,
             expected_unread,
             count: reader.number()?,
+            is_of_format_7: !is_after_format_7 && flags & (HAS_PRODUCER | HAS_EXPECTED_GENERATION) != 0,
         };
         let steers_turn = flags & STEERS_TURN != 0;
         let has_reserve = flags & HAS_RESERVE != 0;
@@ -293,7 +304,7 @@ mod tests {
             let append = Append::decode(&owner).unwrap();
             let (producer, count) = (Producer::of(&call), bodies.len() as u64);
             let expected_unread = call.expected_unread.map(|message| (GroupId(5), message));
-            let terms = Terms { mode: call.mode(), form, order: &order, producer, expected_last, expected_life, expected_unread, count };
+            let terms = Terms { mode: call.mode(), form, order: &order, producer, expected_last, expected_life, expected_unread, count, is_of_format_7: false };
             prop_assert_eq!((&append.terms, append.expected_generation), (&terms, expected_generation));
             prop_assert_eq!(append.effects, call.effects.map(|effects| (GroupId(5), effects)));
             let body = |message| Stored::verify(message).unwrap().to_wire(Position::START, &owner).unwrap().body;

@@ -75,6 +75,7 @@ impl Writer {
             untaken: false,
             ref on_behalf_of,
             lease_condition: None,
+            skip_generation: None,
             timeout: 0,
             shared_loan: 0,
             kind: Some(call::Kind::Send(Send { ref body, ref headers })),

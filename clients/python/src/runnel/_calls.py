@@ -6,7 +6,17 @@ from collections.abc import Callable
 from dataclasses import dataclass
 from typing import Generic, TypeVar
 
-from ._values import ChannelInfo, Message, Page, Paused, channel_from, paused_from, position_from
+from ._values import (
+    ChannelInfo,
+    Message,
+    Page,
+    Paused,
+    channel_from,
+    dated_messages,
+    in_generation,
+    paused_from,
+    position_from,
+)
 from .wire import runnel_pb2 as pb
 from .wire.cluster_pb2 import Cluster
 
@@ -28,7 +38,9 @@ def as_paused(answer: pb.Answer) -> Paused:
 
 
 def as_page(items: list[Message], answer: pb.Answer) -> Page:
-    return Page(items.copy(), position_from(answer.page.end), answer.page.generation)
+    generation = answer.page.generation
+    end = in_generation(position_from(answer.page.end), generation)
+    return Page(dated_messages(items, generation), end, generation)
 
 
 def as_channel(answer: pb.Answer) -> ChannelInfo:

@@ -201,6 +201,7 @@ class Client:
         producer: Producer | None = None,
         expected_last: Position | Literal["any"] = "any",
         expected_unread: Position | None = None,
+        generation: int | None = None,
         topic: str = DEFAULT,
         timeout: float | None = None,
     ) -> asyncio.Future[Appended]:
@@ -223,6 +224,7 @@ class Client:
             expected_last: The last position that the channel must have. `Position()` requires that it does
                 not exist.
             expected_unread: A message that the group `default` must not have committed or skipped.
+            generation: That of the answer which gave those positions, as for `read`.
         """
         try:
             wire = limits.call_on(channel, topic)
@@ -231,6 +233,8 @@ class Client:
             streams.put_conditions(wire.append, mode, order, producer, expected_last)
             if expected_unread is not None:
                 limits.put_position(wire.append.expected_unread, expected_unread)
+            if (generation := streams.generation_for(generation, expected_last, expected_unread)) is not None:
+                wire.append.expected_generation = generation
         except Refused as error:
             return self._refuse_send(channel, topic, error)
         return self._engine.ask(Call(wire, lambda answer: streams.appended_from(answer.appended)), timeout)
@@ -364,6 +368,7 @@ class Client:
         channel: str,
         message: Message | Position,
         *,
+        generation: int | None = None,
         topic: str = DEFAULT,
         group: str = DEFAULT,
         timeout: float | None = None,
@@ -371,9 +376,12 @@ class Client:
         """As an operator, commits a group's first unread message, and ends its back-off or parking.
 
         It is refused with `WRONG_POSITION` unless that message is the one named.
+        `generation` is as for `read`.
         """
         wire = pb.Call()
         limits.put_position(wire.skip, message)
+        if (generation := streams.generation_for(generation, message)) is not None:
+            wire.skip_generation = generation
         return self._ask(wire, as_done, channel, topic, group, timeout)
 
     @refuses_through_future

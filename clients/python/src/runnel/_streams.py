@@ -15,7 +15,19 @@ from . import _limits as limits
 from ._calls import Call
 from ._errors import Refused
 from ._limits import Duration, Headers
-from ._values import Form, Held, Message, PageStart, Position, form_from, held_from, position_from
+from ._values import (
+    Form,
+    Held,
+    Message,
+    PageStart,
+    Position,
+    dated_messages,
+    form_from,
+    generation_of,
+    held_from,
+    in_generation,
+    position_from,
+)
 from .wire import runnel_pb2 as pb
 from .wire.codes import Code
 
@@ -70,6 +82,8 @@ class Appended:
     closed: bool
     # The producer's epoch with STALE_EPOCH, the seq that is due with GAP, and otherwise its highest.
     producer: int
+    # Store it with `end` if you store that.
+    generation: int = 0
 
 
 @dataclass(frozen=True, slots=True)
@@ -101,15 +115,16 @@ class Followed:
 
 
 def appended_from(wire: pb.Appended) -> Appended:
-    return Appended(Verdict(wire.verdict), position_from(wire.end), wire.closed, wire.producer)
+    end = in_generation(position_from(wire.end), wire.generation)
+    return Appended(Verdict(wire.verdict), end, wire.closed, wire.producer, wire.generation)
 
 
 def _followed(items: list[Message], answer: pb.Answer) -> Followed:
     wire = answer.followed
     return Followed(
-        messages=items.copy(),
-        after=position_from(wire.after),
-        end=position_from(wire.end) if wire.HasField("end") else None,
+        messages=dated_messages(items, wire.generation),
+        after=in_generation(position_from(wire.after), wire.generation),
+        end=in_generation(position_from(wire.end), wire.generation) if wire.HasField("end") else None,
         form=form_from(wire.form),
         held=held_from(wire.held) if wire.HasField("held") else None,
         generation=wire.generation,
@@ -176,6 +191,14 @@ def put_conditions(
         append.producer.id = _short("a producer's id", producer.id, 1)
         append.producer.epoch = limits.integer("a producer's epoch", producer.epoch)
         append.producer.seq = limits.integer("a producer's seq", producer.seq)
+
+
+def generation_for(named: int | None, *positions: object) -> int | None:
+    """The generation that the caller has named, or else the earliest of those that its positions bring."""
+    if named is not None:
+        return limits.integer("a generation", named)
+    given = (it.position if isinstance(it, Message) else it for it in positions)
+    return min((generation_of(it) or 0 for it in given if isinstance(it, Position)), default=0) or None
 
 
 def _short(what: str, value: bytes | str, shortest: int) -> bytes:

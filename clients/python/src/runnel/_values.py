@@ -39,12 +39,36 @@ class Position(NamedTuple):
 
 
 class PageStart(Position):
-    """Where a page or a follow ended, with its generation, since a salvage gives out positions again."""
+    """A position with the generation of its answer, since a restore gives out positions again."""
 
     generation: int | None = None
 
     def __repr__(self) -> str:
         return repr(Position(*self))
+
+    def next(self) -> Position:
+        return in_generation(super().next(), self.generation)
+
+
+def in_generation(position: Position, generation: int | None) -> Position:
+    """An equal position that brings its generation to any call that takes it."""
+    if not generation:
+        return position
+    dated = PageStart(*position)
+    dated.generation = generation
+    return dated
+
+
+def generation_of(position: object) -> int | None:
+    return position.generation if isinstance(position, PageStart) else None
+
+
+def dated_messages(messages: list[Message], generation: int) -> list[Message]:
+    """A copy of an answer's list, in which each position brings the answer's generation."""
+    if generation:
+        for message in messages:
+            message.position = in_generation(message.position, generation)
+    return messages.copy()
 
 
 @dataclass(slots=True)
@@ -191,6 +215,8 @@ class ChannelInfo:
     groups: dict[str, GroupInfo]
     location: Location
     form: Form
+    # Store it with any of these positions that you store.
+    generation: int = 0
 
 
 def position_from(wire: pb.Position) -> Position:
@@ -218,9 +244,12 @@ def form_from(wire: pb.Form) -> Form:
 
 
 def channel_from(wire: pb.ChannelInfo) -> ChannelInfo:
+    def dated(position: pb.Position) -> Position:
+        return in_generation(position_from(position), wire.generation)
+
     groups = {
         group.name: GroupInfo(
-            position_from(group.committed),
+            dated(group.committed),
             group.unread,
             group.holder if group.HasField("holder") else None,
             paused_from(group.paused),
@@ -231,12 +260,13 @@ def channel_from(wire: pb.ChannelInfo) -> ChannelInfo:
     return ChannelInfo(
         name=wire.name.decode(),
         exists=wire.exists,
-        first=position_from(wire.first) if wire.HasField("first") else None,
-        last=position_from(wire.last) if wire.HasField("last") else None,
+        first=dated(wire.first) if wire.HasField("first") else None,
+        last=dated(wire.last) if wire.HasField("last") else None,
         active_at_ms=wire.active_at,
         unread_bytes=wire.unread_bytes,
         unread_since_ms=wire.unread_since,
         groups=groups,
         location=Location(wire.shard, wire.leader or None, tuple(wire.nodes)),
         form=form_from(wire.form),
+        generation=wire.generation,
     )

@@ -493,6 +493,7 @@ export interface Call {
   untaken: boolean;
   onBehalfOf: Uint8Array;
   leaseCondition: LeaseCondition | undefined;
+  skipGeneration?: bigint | undefined;
   timeout: number;
   sharedLoan: bigint;
   kind:
@@ -2811,6 +2812,7 @@ function createBaseCall(): Call {
     untaken: false,
     onBehalfOf: new Uint8Array(0),
     leaseCondition: undefined,
+    skipGeneration: undefined,
     timeout: 0,
     sharedLoan: 0n,
     kind: undefined,
@@ -2866,6 +2868,12 @@ export const Call: MessageFns<Call> = {
     }
     if (message.leaseCondition !== undefined) {
       LeaseCondition.encode(message.leaseCondition, writer.uint32(7842).fork()).join();
+    }
+    if (message.skipGeneration !== undefined) {
+      if (BigInt.asUintN(64, message.skipGeneration) !== message.skipGeneration) {
+        throw new globalThis.Error("value provided for field message.skipGeneration of type uint64 too large");
+      }
+      writer.uint32(7848).uint64(message.skipGeneration);
     }
     if (message.timeout !== 0) {
       writer.uint32(10800).uint32(message.timeout);
@@ -3059,6 +3067,14 @@ export const Call: MessageFns<Call> = {
             }
 
             message.leaseCondition = LeaseCondition.decode(reader, reader.uint32());
+            continue;
+          }
+          case 981: {
+            if (tag !== 7848) {
+              break;
+            }
+
+            message.skipGeneration = reader.uint64() as bigint;
             continue;
           }
           case 1350: {

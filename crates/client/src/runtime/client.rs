@@ -268,11 +268,17 @@ impl Client {
     ///
     /// If a condition is not met, the call is refused with a code that names it, such as `STALE_EPOCH` or
     /// `WRONG_POSITION`. A producer's repeat of an append that was accepted before is ok.
+    ///
+    /// Give `expected_generation` with any position. Without it, one that a restore or a salvage may have given out twice
+    /// is refused with `NOT_HELD`.
     #[must_use = "a refusal goes unnoticed unless the call is awaited or tagged"]
     pub fn append(&self, channel: impl Into<Channel>, append: Append) -> Pending<Appended> {
-        let check: Check = match append.messages.is_empty() {
-            true => |reply| reply.check_verdict(false),
-            false => |reply| reply.check_verdict(true),
+        let check: Check = match (append.messages.is_empty(), runnel_client_core::has_bare_position(&append))
+        {
+            (true, false) => |reply| reply.check_verdict(false),
+            (false, false) => |reply| reply.check_verdict(true),
+            (true, true) => |reply| reply.check_bare_position()?.check_verdict(false),
+            (false, true) => |reply| reply.check_bare_position()?.check_verdict(true),
         };
         self.try_append(channel, append).checked(check)
     }
@@ -357,7 +363,18 @@ impl Client {
     /// As an operator, commits the first unread message of the channel's group, and ends the back-off or parking that it
     /// caused. It is refused with `WRONG_POSITION` unless that message is the one named.
     pub fn skip(&self, channel: impl Into<Channel>, message: Position) -> Pending<()> {
-        self.call(Operation::Skip(channel.into(), message), DONE)
+        self.skip_stored(channel, message, 0)
+    }
+
+    /// Like [`skip`](Self::skip), for a position from an answer of that generation. It is refused with `NOT_HELD` if a restore
+    /// or a salvage has undone the position. A plain `skip` counts its position as from before any of those.
+    pub fn skip_stored(
+        &self,
+        channel: impl Into<Channel>,
+        message: Position,
+        generation: u64,
+    ) -> Pending<()> {
+        self.call(Operation::Skip(channel.into(), message, Some(generation)), DONE)
     }
 
     /// Replays up to `limit` messages, and moves nothing. A page holds at most 1,000, which is also what 0

@@ -38,6 +38,8 @@ pub struct Named {
     seconds: Option<u64>,
     /// For a skip: the position of the group's first unread message.
     message: Option<String>,
+    /// For a skip: the generation in which the page got that position.
+    generation: Option<u64>,
 }
 
 impl Named {
@@ -177,7 +179,9 @@ pub async fn skip(
     let poller = pollers.visit()?;
     let (client, channel, how) =
         (poller.client.clone(), named.channel(), format!("moved past its message {message}"));
-    change(poller, named, by, how, async move { client.skip(channel, message).await }).await
+    let generation = named.generation.unwrap_or(0);
+    change(poller, named, by, how, async move { client.skip_stored(channel, message, generation).await })
+        .await
 }
 
 /// Makes a change and logs it, in a task of its own, since the request's is dropped if its browser goes.

@@ -295,18 +295,46 @@ fn one_producer_too_many_waits_until_another_has_long_been_idle() {
     assert_eq!(channel.verdict(by(0, 0, 1)), Added);
     channel.exists_at(2 + PRODUCER_PATIENCE);
     assert_eq!(channel.verdict(by(MAX_PRODUCERS, 0, 0)), Added);
-    assert_eq!([0, 1, 2].map(|id| channel.verdict(by(id, 0, 1))), [Repeated, Gap, Added]);
+    assert_eq!([0, 1, 2].map(|id| channel.verdict(by(id, 0, 1))), [Repeated, StaleEpoch, Added]);
 }
 
-/// This bug is open, and is among the known issues.
 #[test]
-#[should_panic(expected = "a repeat was taken as new")]
 fn a_forgotten_producer_s_repeat_is_not_stored_again() {
     let mut channel = Channel::of(streams());
     (0..MAX_PRODUCERS).for_each(|id| assert!(is_accepted(channel.verdict(by(id, 0, 0)))));
     channel.exists_at(2 + PRODUCER_PATIENCE);
     _ = channel.append(by(MAX_PRODUCERS, 0, 0));
-    assert_ne!(channel.verdict(by(0, 0, 0)), Added, "a repeat was taken as new");
+    assert_eq!(channel.told(by(0, 0, 0)), (StaleEpoch, 0), "a repeat was taken as new");
+    assert_eq!(
+        [by(0, 1, 0), by(0, 1, 0), by(0, 0, 0)].map(|it| channel.verdict(it)),
+        [Added, Repeated, StaleEpoch]
+    );
+}
+
+#[test]
+fn new_producers_begin_at_epoch_0_after_thousands_have_been_forgotten_and_those_stay_fenced() {
+    let mut channel = Channel::of(streams());
+    let hashed = |number: usize, epoch| {
+        let id = xxhash_rust::xxh3::xxh3_128(&number.to_le_bytes()).to_le_bytes();
+        Terms { producer: Some(Producer { id, epoch, ..Producer::default() }), ..some(1) }
+    };
+    for number in 0..3 * MAX_PRODUCERS {
+        channel.exists_at(1 + (number / MAX_PRODUCERS) as u64 * (1 + PRODUCER_PATIENCE));
+        assert!(is_accepted(channel.verdict(hashed(number, if number == 5 { 9 } else { 0 }))), "{number}");
+    }
+    for number in 0..2 * MAX_PRODUCERS {
+        assert_eq!(channel.told(hashed(number, 0)), (StaleEpoch, 9));
+    }
+    assert_eq!(channel.verdict(hashed(5, 9)), StaleEpoch);
+}
+
+#[test]
+fn an_entry_of_format_7_forgets_a_producer_as_it_did_then() {
+    let mut channel = Channel::of(streams());
+    let old = |id| Terms { is_of_format_7: true, ..by(id, 0, 0) };
+    (0..MAX_PRODUCERS).for_each(|id| assert!(is_accepted(channel.verdict(old(id)))));
+    channel.exists_at(2 + PRODUCER_PATIENCE);
+    assert_eq!([MAX_PRODUCERS, 0].map(|id| channel.verdict(old(id))), [Added; 2]);
 }
 
 #[test]

@@ -28,6 +28,9 @@ pub struct Terms<'a> {
     pub expected_unread: Option<(GroupId, Position)>,
     /// How many messages it has.
     pub count: u64,
+    /// The entry has a producer or a generation, and keeps the outcome that format 7 gave it. It forgets producers without
+    /// fencing them, and its generation is only that of `expected_last`.
+    pub is_of_format_7: bool,
 }
 
 /// Whether an append with this verdict takes effect.
@@ -111,7 +114,16 @@ impl Record {
 
     /// Nothing if the append is its producer's next, or has no producer.
     fn judge_producer(&self, terms: &Terms) -> Option<Verdict> {
-        terms.producer?.judge_after(self.last_of_producer(terms))
+        let (producer, last) = (terms.producer?, self.last_of_producer(terms));
+        // Nothing says how far a forgotten producer had got, so any append of its epoch may be a repeat.
+        if last.is_none() && Some(producer.epoch) <= self.forgotten_epoch(terms) {
+            return Some(Verdict::StaleEpoch);
+        }
+        producer.judge_after(last)
+    }
+
+    fn forgotten_epoch(&self, terms: &Terms) -> Option<u64> {
+        self.extras.as_ref()?.producers.forgotten_epoch(terms.producer?.id)
     }
 
     fn last_of_producer(&self, terms: &Terms) -> Option<Producer> {
@@ -132,7 +144,11 @@ impl Record {
         }
         // The last that can refuse, and only where there are producers already.
         if let Some(producer) = terms.producer {
-            self.extras.get_or_insert_default().producers.accept(producer, now, latest)?;
+            self.extras.get_or_insert_default().producers.accept(
+                producer,
+                (now, latest),
+                terms.is_of_format_7,
+            )?;
         }
         if !terms.order.is_empty() {
             terms.order.clone_into(&mut self.extras.get_or_insert_default().order);
@@ -148,11 +164,13 @@ impl Record {
 
     /// The answer to an append, from the record as it has left it.
     pub fn appended(&self, terms: &Terms, verdict: Verdict) -> Appended {
-        let producer = self.last_of_producer(terms).map_or(0, |last| match verdict {
-            Verdict::StaleEpoch => last.epoch,
-            Verdict::Gap => last.next().0,
-            _ => last.seq,
-        });
+        let producer = match (self.last_of_producer(terms), verdict) {
+            (None, Verdict::StaleEpoch) => self.forgotten_epoch(terms).unwrap_or(0),
+            (None, _) => 0,
+            (Some(last), Verdict::StaleEpoch) => last.epoch,
+            (Some(last), Verdict::Gap) => last.next().0,
+            (Some(last), _) => last.seq,
+        };
         let end = self.exists().then(|| self.position(self.last));
         Appended { verdict: verdict.into(), end, closed: self.is_closed(), producer, generation: 0 }
     }

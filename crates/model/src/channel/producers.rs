@@ -1,6 +1,7 @@
 //! How far each writer without a session has got in one life of a channel.
 //!
 //! ```text
+//! producers count, plus 2,048 if some have been forgotten | producer* | (highest forgotten epoch | Bloom filter)?
 //! producer  id (16) | epoch (8) | place (8) | used_at (8)
 //! place     seq in bits 0 to 52 | part in bits 53 to 62 | bit 63 if more parts follow
 //! ```
@@ -74,9 +75,33 @@ impl Producer {
 
 const STORED_BYTES: usize = 40;
 
-/// The last append of each, and when it was accepted, the oldest first.
+/// Added to the encoded count, which is at most [`MAX_PRODUCERS`].
+const HAS_FORGOTTEN: usize = 2_048;
+const FILTER_BYTES: usize = 16 << 10;
+/// How many bits of the filter each id sets. They are cut from the id, which is a hash.
+const FILTER_PROBES: u32 = 7;
+
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub(super) struct Producers(Vec<[u8; STORED_BYTES]>);
+pub(super) struct Producers {
+    /// The last append of each, and when it was accepted, the oldest first.
+    known: Vec<[u8; STORED_BYTES]>,
+    forgotten: Option<Forgotten>,
+}
+
+/// The producers that have lost their places, in a fixed size. It may take a new producer for one of them, but never the reverse.
+#[derive(Clone, Debug, PartialEq, Eq)]
+struct Forgotten {
+    highest_epoch: u64,
+    /// A Bloom filter of their ids.
+    filter: Vec<u8>,
+}
+
+/// The bytes of the filter in which an id sets a bit, each with that bit.
+fn probes(id: [u8; 16]) -> impl Iterator<Item = (usize, u8)> {
+    const BITS: usize = 8 * FILTER_BYTES;
+    let bit = move |probe| (u128::from_le_bytes(id) >> (probe * BITS.ilog2())) as usize % BITS;
+    (0..FILTER_PROBES).map(bit).map(|bit| (bit / 8, 1 << (bit % 8)))
+}
 
 /// A stored producer's epoch, place and time.
 fn numbers(stored: &[u8; STORED_BYTES]) -> [u64; 3] {
@@ -86,50 +111,87 @@ fn numbers(stored: &[u8; STORED_BYTES]) -> [u64; 3] {
 
 impl Producers {
     pub fn last_of(&self, id: [u8; 16]) -> Option<Producer> {
-        let [epoch, place, _] = numbers(&self.0[self.place_of(id)?]);
+        let [epoch, place, _] = numbers(&self.known[self.place_of(id)?]);
         Some(Producer::at(id, epoch, place))
     }
 
     pub fn bytes(&self) -> usize {
-        size_of_val(&self.0[..])
+        size_of_val(&self.known[..]) + self.forgotten.as_ref().map_or(0, |it| it.filter.len())
+    }
+
+    /// If an unknown producer may have been forgotten, the highest epoch that it can have had.
+    pub fn forgotten_epoch(&self, id: [u8; 16]) -> Option<u64> {
+        let Forgotten { highest_epoch, filter } = self.forgotten.as_ref()?;
+        probes(id).all(|(at, bit)| filter[at] & bit != 0).then_some(*highest_epoch)
+    }
+
+    fn note_forgotten(&mut self, stored: &[u8; STORED_BYTES]) {
+        let empty = || Forgotten { highest_epoch: 0, filter: vec![0; FILTER_BYTES] };
+        let Forgotten { highest_epoch, filter } = self.forgotten.get_or_insert_with(empty);
+        *highest_epoch = numbers(stored)[0].max(*highest_epoch);
+        for (at, bit) in probes(*stored.first_chunk().expect("it begins with the id")) {
+            filter[at] |= bit;
+        }
     }
 
     fn place_of(&self, id: [u8; 16]) -> Option<usize> {
-        self.0.iter().rposition(|stored| stored.first_chunk() == Some(&id))
+        self.known.iter().rposition(|stored| stored.first_chunk() == Some(&id))
     }
 
-    /// Notes an append. To forget a producer that may still retry would let its append in twice.
-    pub fn accept(&mut self, append: Producer, now: LogTime, latest: LogTime) -> Result<(), Code> {
+    /// Notes an append. A producer that loses its place to it is fenced, unless the entry is of format 7.
+    pub fn accept(
+        &mut self,
+        append: Producer,
+        (now, latest): (LogTime, LogTime),
+        is_of_format_7: bool,
+    ) -> Result<(), Code> {
         match self.place_of(append.id) {
-            Some(at) => _ = self.0.remove(at),
-            None if self.0.len() < MAX_PRODUCERS => {}
-            None if numbers(&self.0[0])[2].saturating_add(PRODUCER_PATIENCE) < now => _ = self.0.remove(0),
+            Some(at) => _ = self.known.remove(at),
+            None if self.known.len() < MAX_PRODUCERS => {}
+            None if numbers(&self.known[0])[2].saturating_add(PRODUCER_PATIENCE) < now => {
+                let oldest = self.known.remove(0);
+                if !is_of_format_7 {
+                    self.note_forgotten(&oldest);
+                }
+            }
             None => return Err(Code::LimitReached),
         }
         let mut stored = [0; STORED_BYTES];
         stored[..16].copy_from_slice(&append.id);
         stored[16..]
             .copy_from_slice([append.epoch, append.place(), latest].map(u64::to_le_bytes).as_flattened());
-        self.0.push(stored);
+        self.known.push(stored);
         Ok(())
     }
 
     /// Dates each one's last append later by so many milliseconds.
     pub fn put_off(&mut self, millis: u64) {
-        for stored in &mut self.0 {
+        for stored in &mut self.known {
             let used_at = numbers(stored)[2].saturating_add(millis);
             stored[STORED_BYTES - 8..].copy_from_slice(&used_at.to_le_bytes());
         }
     }
 
     pub fn encode(&self, out: &mut Vec<u8>) {
-        out.number(self.0.len() as u64);
-        out.extend_from_slice(self.0.as_flattened());
+        out.number((self.known.len() + if self.forgotten.is_some() { HAS_FORGOTTEN } else { 0 }) as u64);
+        out.extend_from_slice(self.known.as_flattened());
+        if let Some(Forgotten { highest_epoch, filter }) = &self.forgotten {
+            out.number(*highest_epoch);
+            out.extend_from_slice(filter);
+        }
     }
 
     pub fn decode(reader: &mut Reader) -> Result<Producers, Malformed> {
-        let length = reader.number::<usize>()?.checked_mul(STORED_BYTES).ok_or(Malformed)?;
+        let count: usize = reader.number()?;
+        let length = (count & !HAS_FORGOTTEN).checked_mul(STORED_BYTES).ok_or(Malformed)?;
         let bytes = reader.0.split_off(..length).ok_or(Malformed)?;
-        Ok(Producers(bytes.as_chunks().0.to_vec()))
+        let forgotten = match count & HAS_FORGOTTEN {
+            0 => None,
+            _ => Some(Forgotten {
+                highest_epoch: reader.number()?,
+                filter: reader.0.split_off(..FILTER_BYTES).ok_or(Malformed)?.to_vec(),
+            }),
+        };
+        Ok(Producers { known: bytes.as_chunks().0.to_vec(), forgotten })
     }
 }

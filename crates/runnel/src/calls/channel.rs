@@ -39,6 +39,9 @@ pub enum Command {
         /// The message's position, as `inspect` shows it. Any other message is not skipped
         #[arg(value_parser = str::parse::<Position>)]
         position: Position,
+        /// The generation that `inspect --json` showed with the position, if the channel has outlived a restore or a salvage
+        #[arg(long, default_value_t = 0)]
+        generation: u64,
         /// The group that is not to get the message
         #[arg(long, short)]
         group: Option<String>,
@@ -106,8 +109,8 @@ pub async fn run(command: Command, connection: &Connection) -> Result<()> {
             client.resume(named.for_group(group)).await?;
             connection.answer(format!("{} is resumed.", named.channel), json::done())
         }
-        Command::Skip { named, position, group } => {
-            client.skip(named.for_group(group), position).await?;
+        Command::Skip { named, position, generation, group } => {
+            client.skip_stored(named.for_group(group), position, generation).await?;
             let text = format!("Message {} of {} is skipped.", units::position(position), named.channel);
             connection.answer(text, json::done())
         }

@@ -88,6 +88,7 @@ mod stopping;
 mod stored;
 #[cfg(target_os = "linux")]
 mod stored_archives;
+mod stored_positions;
 mod stream_access;
 mod streams;
 mod tls;

@@ -44,10 +44,16 @@ fn check(append: &wire::Append, topic: &Topic) -> Result<(), Error> {
 
 /// In a topic that holds turns, a skip is logged as an append of a record that tells of it. Readers and workers then
 /// find it in its order among the stops.
-pub fn encode_skip(key: Key, group: GroupId, message: Position, cx: &mut LeaderContext) -> Vec<u8> {
+pub fn encode_skip(
+    Target { key, group }: Target,
+    (message, expected_generation): (Position, Option<u64>),
+    holds_turns: bool,
+    cx: &mut LeaderContext,
+) -> Vec<u8> {
     let body = format!(r#"{{"type":"skip","seq":{}}}"#, message.seq).into();
     let append = wire::Append {
-        messages: vec![wire::Send { body, headers: Vec::new() }],
+        messages: Vec::from_iter(holds_turns.then(|| wire::Send { body, headers: Vec::new() })),
+        expected_generation,
         effects: Some(wire::Effects { group: Some(Group::Skip(message)), trim_through: None }),
         ..wire::Append::default()
     };

@@ -241,10 +241,14 @@ impl Leading<'_> {
             _ => return self.ask(reply_to, call, kind),
         };
         let target = target(call, kind, &self.cx)?;
+        // Only an append's entry has room for a record of the skip, or for a generation.
         if let Change::Skip(message) = change
-            && topic_of_channel(call, &self.cx)?.holds_turns
+            && let holds_turns = topic_of_channel(call, &self.cx)?.holds_turns
+            && let generation =
+                call.skip_generation.filter(|&it| it != 0 || self.cx.state.summary.generation() != 0)
+            && (holds_turns || generation.is_some())
         {
-            let bytes = encode_skip(target.key, target.group, message, &mut self.cx);
+            let bytes = encode_skip(target, (message, generation), holds_turns, &mut self.cx);
             self.log(reply_to, call, Action::Append(&bytes))?;
             self.await_outcome(reply_to, call, Condition::Fence, None);
             return Ok(());

@@ -53,10 +53,16 @@ impl State {
         entry: &Pending,
         counters: &mut Counters,
     ) -> Result<Outcome, Code> {
-        if let (Some(last), Some(generation)) = (&mut append.terms.expected_last, append.expected_generation)
-            && !self.summary.has_kept(record, *last, generation)
-        {
-            *last = NO_CHANNEL_S_LAST;
+        let generation = append.expected_generation;
+        let is_undone = |position| generation.is_some_and(|it| !self.summary.has_kept(record, position, it));
+        if append.skip().is_some_and(is_undone) {
+            return Err(Code::NotHeld);
+        }
+        let unread = append.terms.expected_unread.map(|(_, message)| message);
+        let trimmed = append.effects.and_then(|(_, effects)| effects.trim_through);
+        let mut others = unread.into_iter().chain(trimmed).filter(|_| !append.terms.is_of_format_7);
+        if append.terms.expected_last.is_some_and(is_undone) || others.any(is_undone) {
+            append.terms.expected_last = Some(NO_CHANNEL_S_LAST);
         }
         let (terms, topic) = (&append.terms, append.key.topic);
         let (time, mut lives) = (self.summary.time, self.summary.lives);

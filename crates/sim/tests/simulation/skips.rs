@@ -33,7 +33,7 @@ fn sent(world: &mut World, client: ClientId) -> Position {
 }
 
 fn skip(world: &mut World, client: ClientId, message: Position) {
-    let skip = world.call(client, &feed(), Some(&GROUP.into()), |feed| Operation::Skip(feed, message));
+    let skip = world.call(client, &feed(), Some(&GROUP.into()), |feed| Operation::Skip(feed, message, None));
     world.outcome(skip).unwrap();
 }
 
@@ -173,7 +173,8 @@ fn a_skip_does_not_drop_the_untried_message_after_a_parked_one_that_was_committe
         assert_eq!(world.ask(client, Operation::SetTopic(limit)), Ok(()));
         assert_eq!(fail(world, hold), Ok(()));
         world.committed(hold, poison);
-        let refused = world.call(client, &feed(), Some(&GROUP.into()), |feed| Operation::Skip(feed, next));
+        let refused =
+            world.call(client, &feed(), Some(&GROUP.into()), |feed| Operation::Skip(feed, next, None));
         assert_eq!(world.outcome(refused).err().map(|it| it.code()), Some(Code::SuspendedByOperator));
         assert!(world.inspect(client, &feed()).unwrap().groups[0].paused.unwrap().parked);
 
@@ -191,7 +192,7 @@ fn a_second_fail_does_not_count_against_the_message_after_a_parked_one_that_was_
         assert_eq!(fail(world, hold), Ok(()));
         world.committed(hold, poison);
         let again = fail(world, hold);
-        let skip = world.call(client, &feed(), Some(&GROUP.into()), |feed| Operation::Skip(feed, next));
+        let skip = world.call(client, &feed(), Some(&GROUP.into()), |feed| Operation::Skip(feed, next, None));
         assert!(world.outcome(skip).is_err(), "a message that has never failed was skipped");
         assert_eq!(again, Err(Code::WrongPosition));
 

@@ -247,8 +247,17 @@ fn an_append_and_the_record_that_it_makes() {
     Command::Call(origin, Action::Append(&append)).encode(&mut command);
     assert_eq!(
         hex(&command),
-        "10020301f1f2f3f4350104636861740203ac0203612f6202303901879b441d19e520bedecc62a6b021b95d0500010f4b4c4964010463686174e807006869"
+        "10020301f1f2f3f4360104636861740203ac0203612f620230398102879b441d19e520bedecc62a6b021b95d0500010f4b4c4964010463686174e807006869"
     );
+    // Format 7 had only the first byte of flags.
+    let earlier = [&append[..17], &[0x01], &append[19..]].concat();
+    assert_eq!(
+        hex(&earlier),
+        "0104636861740203ac0203612f6202303901879b441d19e520bedecc62a6b021b95d0500010f4b4c4964010463686174e807006869"
+    );
+    let [terms, earlier] = [&append, &earlier].map(|bytes| Append::decode(bytes).unwrap().terms);
+    assert!(!terms.is_of_format_7);
+    assert_eq!(earlier, runnel_model::channel::Terms { is_of_format_7: true, ..terms });
     let conditional = wire::Append { expected_last: Some(Position::new(7, 300)), ..wire::Append::default() };
     let mut bytes = Vec::new();
     Append::encode(&mut bytes, Key { topic: TopicId(1), name: b"chat" }, GroupId(1), 1_000, &conditional);

@@ -65,6 +65,8 @@ struct Index {
     entries: BTreeMap<String, Entry>,
     /// The last record that has been read.
     end: Option<Position>,
+    /// That of `end`.
+    generation: Option<u64>,
     /// Whether it has every conversation that was there before it began.
     is_complete: bool,
 }
@@ -234,9 +236,13 @@ fn index_of(folder: &str) -> String {
 }
 
 async fn read(topic: &Topic, folder: &str) -> Outcome<Index> {
-    let (mut index, mut generation) = (Index::default(), None);
+    let mut index = Index::default();
     loop {
-        let follow = Follow { start: index.end.map(follow::Start::After), generation, ..Follow::default() };
+        let follow = Follow {
+            start: index.end.map(follow::Start::After),
+            generation: index.generation,
+            ..Follow::default()
+        };
         let Some(page) = unless(GONE, topic.io.follow(topic.channel(&index_of(folder)), follow).await)?
         else {
             if std::mem::take(&mut index).end.is_some() { continue } else { return Ok(index) }
@@ -249,7 +255,7 @@ async fn read(topic: &Topic, folder: &str) -> Outcome<Index> {
                 index.note(leaf, Position::new(life, seq), recency.unwrap_or((message.time, own)));
             }
         }
-        (index.end, generation) = (Some(next_after(&page)), Some(page.generation));
+        (index.end, index.generation) = (Some(next_after(&page)), Some(page.generation));
         if index.end >= page.end {
             return Ok(index);
         }
@@ -357,7 +363,11 @@ pub async fn compact_all(topic: Topic) -> Outcome<()> {
 }
 
 /// Appends the entries, and trims the records that they were read from.
-async fn replace(topic: &Topic, folder: &str, Index { entries, end, is_complete }: &Index) -> Outcome<()> {
+async fn replace(
+    topic: &Topic,
+    folder: &str,
+    Index { entries, end, generation, is_complete }: &Index,
+) -> Outcome<()> {
     let room = topic.max_record_bytes().await?.saturating_sub(RECORD_OVERHEAD);
     let all: Vec<_> =
         entries.iter().map(|(leaf, it)| encode((leaf, it.title.life, it.title.seq, it.recency))).collect();
@@ -370,7 +380,10 @@ async fn replace(topic: &Topic, folder: &str, Index { entries, end, is_complete 
         let append = committing(&left[..count], *is_complete, end.filter(|_| count == left.len()));
         topic
             .io
-            .append(topic.channel(&index_of(folder)), Append { mode: Mode::Existing.into(), ..append })
+            .append(
+                topic.channel(&index_of(folder)),
+                Append { mode: Mode::Existing.into(), expected_generation: *generation, ..append },
+            )
             .await?;
         left = &left[count..];
         if left.is_empty() {

@@ -88,7 +88,8 @@ impl Conversation {
     }
 
     pub async fn append(&self, append: Append) -> Outcome<Appended> {
-        self.topic.io.append(self.channel(), append).await
+        let expected_generation = append.expected_generation.or(Some(self.generation));
+        self.topic.io.append(self.channel(), Append { expected_generation, ..append }).await
     }
 
     fn follow(

@@ -395,7 +395,9 @@ impl Worker<'_> {
 
     pub(super) fn fenced(&self, append: Append) -> Append {
         let producer = Some(Producer { id: LOAN_PRODUCER.into(), epoch: self.token(), seq: self.next_seq });
-        Append { mode: Mode::Existing.into(), producer, ..append }
+        // A loan ends with its generation.
+        let expected_generation = Some(runnel_client_core::ANY_GENERATION);
+        Append { mode: Mode::Existing.into(), producer, expected_generation, ..append }
     }
 
     /// Once the handler has begun, giving up would run it again. So its records wait for as long as the loan lasts.

@@ -20,7 +20,7 @@ from .._client import Client
 from .._errors import Refused
 from .._limits import NEVER, Duration, millis
 from .._transient import is_transient
-from .._values import ANY_GENERATION, ChannelInfo, Message, Position
+from .._values import ANY_GENERATION, ChannelInfo, Message, Position, generation_of
 from ..wire.cluster_pb2 import Cluster, Topic
 from ..wire.codes import Code
 
@@ -136,8 +136,7 @@ class RecordLog:
         """
         is_start_checked = after is not None
         try:
-            generation = None if after is None else ANY_GENERATION
-            messages = self.client.tail(self.channel, after, generation=generation, topic=self.topic)
+            messages = self.client.tail(self.channel, after, topic=self.topic)
             async for record in self._records(messages):
                 if not is_start_checked and record.position.seq > 1:
                     await self.check_start()
@@ -151,6 +150,18 @@ class RecordLog:
             is_start_checked = False
         if not is_start_checked:
             await self.check_start()
+
+    async def has_undone(self, position: Position, end: Position) -> bool:
+        """Whether a restore or a salvage has undone a position. `end` is the channel's, as just read."""
+        if generation_of(position) == generation_of(end) or not position.life:
+            return False
+        try:
+            await self.client.follow(self.channel, position, max_bytes=1, goes_on=True, topic=self.topic)
+        except Refused as error:
+            if error.code not in GONE:
+                raise
+            return True
+        return False
 
     async def is_closed(self) -> bool:
         return (await self.client.inspect(self.channel, topic=self.topic)).form.closed
@@ -205,11 +216,13 @@ class RecordLog:
         deadline = time.monotonic() + self.client._engine.settings.timeout + grace
         while True:
             try:
+                # With a generation, a position that has been undone is an unmet condition like any other.
                 appended = await self.client.append(
                     self.channel,
                     parts,
                     mode="existing" if after == "any" else "any",
                     expected_last=after,
+                    generation=generation_of(after) or 0,
                     close=close,
                     expires=self.expires,
                     topic=self.topic,

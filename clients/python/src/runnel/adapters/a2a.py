@@ -55,7 +55,7 @@ from .._client import Client
 from .._errors import ConditionFailed, Refused, Unknown
 from .._limits import Duration
 from .._transient import is_transient
-from .._values import Position
+from .._values import Position, generation_of, in_generation
 from ..wire.codes import Code
 from ._records import Record, RecordLog, digest, list_channels, pause_after_race, read_each
 
@@ -323,6 +323,8 @@ async def _append_after(
             with suppress(ConditionFailed):
                 return await log.append(record, end, close=close)
             last, end = await log.last()
+            if await log.has_undone(expected, end):
+                raise ConcurrentTaskModificationError(task_id)
             if may_be_stored and last is not None and last.position != expected:
                 following = await _record_following(log, expected)
                 if following is not None and following.data == record:
@@ -507,9 +509,13 @@ def _copy(task: Task) -> Task:
 
 def _version_of(position: Position) -> TaskVersion:
     """The SDK compares versions as text, and the text of a position sorts as the position does."""
-    return TaskVersion(str(position))
+    generation = generation_of(position)
+    return TaskVersion(f"{position}_{generation:016}" if generation else str(position))
 
 
 def _position_of(version: TaskVersion) -> Position:
     # The SDK has no public way to read a version, and its own stores read this attribute too.
-    return Position() if version.is_missing else Position.parse(str(version._value))
+    if version.is_missing:
+        return Position()
+    position, _, generation = str(version._value).partition("_")
+    return in_generation(Position.parse(position), int(generation or 0))

@@ -164,6 +164,7 @@ impl Session {
             shared_loan: 0,
             on_behalf_of: Default::default(),
             lease_condition: None,
+            skip_generation: None,
             untaken: false,
             shard: self.shard.0,
             number: self.last_number,
