@@ -279,7 +279,8 @@ export function pageFrom(page: wire.Page, messages: Message[]): Page {
   const [last, end] = [messages.at(-1)?.position, positionFrom(page.end)];
   const nextStart = last && last.compare(end) < 0 ? last.next() : undefined;
   const generation = Number(page.generation);
-  noteGeneration(page.generation, [nextStart, end], messages);
+  if (nextStart) pageGenerations.set(nextStart, generation);
+  noteGeneration(page.generation, [end], messages);
   return { messages, end, nextStart, generation };
 }
 
