@@ -76,7 +76,8 @@ impl Config {
         if self.servers.is_empty() {
             return Err(Error::new(Code::BadRequest, "name at least one server, as host:port"));
         }
-        if let Some(server) = self.servers.iter().find(|server| !has_port(server)) {
+        if let Some(server) = self.servers.iter().find(|it| !has_port(it) || it.contains(char::is_whitespace))
+        {
             return Err(Error::new(Code::BadRequest, format!("the server {server:?} is not host:port")));
         }
         if self.name.len() > MAX_NAME_BYTES {

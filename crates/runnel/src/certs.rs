@@ -45,7 +45,7 @@ struct Nodes {
     #[arg(required = true, value_name = "HOST")]
     hosts: Vec<String>,
     /// Other names by which clients reach these nodes, such as a load balancer's
-    #[arg(long, value_name = "A,B", value_delimiter = ',')]
+    #[arg(long, value_name = "A,B", value_delimiter = ',', value_parser = crate::units::parse_item)]
     also: Vec<String>,
 }
 

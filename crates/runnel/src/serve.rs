@@ -58,11 +58,11 @@ pub struct Settings {
     pub data: Option<PathBuf>,
     /// Instead of --join, for a node that never asks to be admitted: all founding nodes, this one included. Without either
     /// flag the node is a cluster of one. Every new cluster needs `runnel cluster init` once
-    #[arg(long, env = "RUNNEL_PEERS", value_name = "A,B,C", value_delimiter = ',')]
+    #[arg(long, env = "RUNNEL_PEERS", value_name = "A,B,C", value_delimiter = ',', value_parser = crate::units::parse_item)]
     pub peers: Vec<String>,
     /// One or more nodes of the cluster of which this one is to be a member. If that cluster is new, name all of its
     /// first nodes, and then run `runnel cluster init` once
-    #[arg(long, env = "RUNNEL_JOIN", value_name = "A,B", value_delimiter = ',')]
+    #[arg(long, env = "RUNNEL_JOIN", value_name = "A,B", value_delimiter = ',', value_parser = crate::units::parse_item)]
     pub join: Vec<String>,
     // This lets a single node serve after a restart without an operator. It is off beside --join and --peers, because a
     // disk that knows of no other node may be a copy from before the cluster grew, and would acknowledge what is then lost.
@@ -108,10 +108,10 @@ pub struct Settings {
     #[arg(long, env = "RUNNEL_HTTP", value_name = "HOST:PORT")]
     pub http: Option<String>,
     /// Further names under which that is asked, where no tokens are needed
-    #[arg(long, env = "RUNNEL_HTTP_HOSTS", value_name = "A,B", value_delimiter = ',')]
+    #[arg(long, env = "RUNNEL_HTTP_HOSTS", value_name = "A,B", value_delimiter = ',', value_parser = crate::units::parse_item)]
     pub http_hosts: Vec<String>,
     /// The origins whose pages may use streams, or * [default: loopback ones; with --token-keys, all]
-    #[arg(long, env = "RUNNEL_HTTP_ORIGINS", value_name = "A,B", value_delimiter = ',')]
+    #[arg(long, env = "RUNNEL_HTTP_ORIGINS", value_name = "A,B", value_delimiter = ',', value_parser = crate::units::parse_item)]
     pub http_origins: Vec<String>,
     // This spares Prometheus an admin's token, which is more than it needs. The gain was not measured. It is
     // off because the metrics tell topics and their traffic. Turn it on if only trusted machines reach the
@@ -163,6 +163,7 @@ pub struct Settings {
         env = "RUNNEL_TOKEN_ISSUER",
         value_name = "A,B",
         value_delimiter = ',',
+        value_parser = crate::units::parse_item,
         help_heading = "Security"
     )]
     pub token_issuer: Vec<String>,
@@ -172,6 +173,7 @@ pub struct Settings {
         env = "RUNNEL_TOKEN_AUDIENCE",
         value_name = "A,B",
         value_delimiter = ',',
+        value_parser = crate::units::parse_item,
         help_heading = "Security"
     )]
     pub token_audience: Vec<String>,

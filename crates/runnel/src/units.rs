@@ -80,6 +80,11 @@ pub fn parse_size(text: &str) -> Result<u32> {
     size.as_u64().try_into().context("that is too large")
 }
 
+/// One item of a list, without the spaces that people type around its commas.
+pub fn parse_item(text: &str) -> Result<String> {
+    Ok(text.trim().to_owned())
+}
+
 pub fn duration(millis: u64) -> String {
     match millis {
         NEVER => "never".into(),

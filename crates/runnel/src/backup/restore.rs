@@ -36,10 +36,10 @@ enum Step {
         #[command(flatten)]
         choice: Choice,
         /// The nodes' addresses, as `serve` will have them in --advertise, or else in --listen
-        #[arg(long, required = true, value_name = "A,B,C", value_delimiter = ',')]
+        #[arg(long, required = true, value_name = "A,B,C", value_delimiter = ',', value_parser = crate::units::parse_item)]
         nodes: Vec<String>,
         /// The nodes' zones, in the same order
-        #[arg(long, value_name = "A,B,C", value_delimiter = ',')]
+        #[arg(long, value_name = "A,B,C", value_delimiter = ',', value_parser = crate::units::parse_item)]
         zones: Vec<String>,
     },
 }

@@ -21,7 +21,7 @@ const DEFAULT_SERVERS: [&str; 3] = ["127.0.0.1:7400", "127.0.0.1:7401", "127.0.0
 pub struct Connection {
     /// One or more nodes of the cluster (default: 127.0.0.1:7400,127.0.0.1:7401,127.0.0.1:7402)
     #[arg(long, short, global = true, env = "RUNNEL_SERVERS", value_name = "A,B,C")]
-    #[arg(value_delimiter = ',')]
+    #[arg(value_delimiter = ',', value_parser = crate::units::parse_item)]
     pub servers: Option<Vec<String>>,
     /// The cluster's id. A node of any other cluster is then refused
     #[arg(long, global = true, env = "RUNNEL_CLUSTER", value_name = "ID")]

@@ -4,7 +4,7 @@ use std::ffi::OsString;
 use std::io::{self, BufRead, IsTerminal, Read as _};
 use std::os::unix::ffi::OsStringExt;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use runnel_client::limits::{MAX_MESSAGE_BYTES, MAX_PAGE_ITEMS};
 use runnel_client::{Client, Failure, Header, Hold, HoldEvent, Message, Paused, Pending, Position, Start};
 use serde_json::json;
@@ -103,7 +103,7 @@ pub async fn send(args: Send, connection: &Connection) -> Result<()> {
         }
         // One at a time, so that no line gets in behind one that was refused.
         let mut stored = 0_u64;
-        while let Some(line) = next_line(&mut input).context("reading standard input")? {
+        while let Some(line) = next_line(&mut input, stored == 0).context("reading standard input")? {
             send(line).await.map_err(|error| match stored {
                 0 => error,
                 _ => exit::after_effect(error, format!("the input is stored up to line {stored}")),
@@ -115,11 +115,18 @@ pub async fn send(args: Send, connection: &Connection) -> Result<()> {
     connection.with_client(calls).await
 }
 
-fn next_line(input: impl BufRead) -> io::Result<Option<Vec<u8>>> {
+/// A line without its LF or CRLF, and the first one without a byte-order mark.
+fn next_line(input: impl BufRead, is_first: bool) -> Result<Option<Vec<u8>>> {
+    const MARK: &[u8] = "\u{feff}".as_bytes();
     let mut line = vec![];
-    let length = input.take(MOST_INPUT_BYTES).read_until(b'\n', &mut line)?;
-    line.pop_if(|last| *last == b'\n');
-    Ok((length > 0).then_some(line))
+    input.take(MOST_INPUT_BYTES + MARK.len() as u64 + 1).read_until(b'\n', &mut line)?;
+    let mut line = line.as_slice();
+    if is_first {
+        ensure!(!matches!(line, [0xff, 0xfe, ..] | [0xfe, 0xff, ..]), "it is in UTF-16; save it as UTF-8");
+        line = line.strip_prefix(MARK).unwrap_or(line);
+    }
+    let body = line.strip_suffix(b"\r\n").or(line.strip_suffix(b"\n")).unwrap_or(line);
+    Ok((!line.is_empty()).then(|| body.to_vec()))
 }
 
 pub async fn consume(args: Consume, connection: &Connection) -> Result<()> {

@@ -33,7 +33,7 @@ const DONE: &str =
 #[derive(Debug, clap::Args)]
 pub struct Args {
     /// The ids or addresses of the nodes that are gone for good. They will be removed
-    #[arg(long, value_name = "NODE,NODE", value_delimiter = ',')]
+    #[arg(long, value_name = "NODE,NODE", value_delimiter = ',', value_parser = crate::units::parse_item)]
     lost: Vec<String>,
     /// Go ahead. Without this the command only says what it would do
     #[arg(long, value_name = "CLUSTER_ID")]

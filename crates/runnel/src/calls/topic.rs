@@ -20,7 +20,7 @@ pub enum Command {
         #[command(flatten)]
         settings: Settings,
         /// A group that reads the topic. Repeat it for more [default: default]
-        #[arg(long = "group", short, value_name = "GROUP", value_delimiter = ',')]
+        #[arg(long = "group", short, value_name = "GROUP", value_delimiter = ',', value_parser = crate::units::parse_item)]
         groups: Vec<String>,
         /// Give the topic no groups, so that nothing in it counts as unread
         #[arg(long, conflicts_with = "groups")]
@@ -33,7 +33,7 @@ pub enum Command {
         #[command(flatten)]
         settings: Settings,
         /// Add a group, which starts at the oldest message that is still held
-        #[arg(long = "add-group", value_name = "GROUP", value_delimiter = ',')]
+        #[arg(long = "add-group", value_name = "GROUP", value_delimiter = ',', value_parser = crate::units::parse_item)]
         add_groups: Vec<String>,
         /// Remove a group, with its positions
         #[arg(long = "remove-group", value_name = "GROUP", value_delimiter = ',')]

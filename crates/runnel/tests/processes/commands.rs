@@ -55,6 +55,25 @@ fn assert_says(printed: &str, words: &[&str]) {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn send_takes_lines_as_windows_saves_them() {
+    let shell = Shell::start();
+    let longest = "x".repeat(MAX_MESSAGE_BYTES);
+    shell.feed("\u{feff}yes\r\n\r\na\rb\r\nstop", "send chat --lines").await.ok();
+    shell.feed("\u{feff}", "send chat --lines").await.ok();
+    shell.feed(b"\xff\xfen\0o\0\r\0\n\0", "send chat --lines").await.failed(1, "UTF-16");
+    shell.feed(format!("\u{feff}{longest}x\r\n"), "send chat --lines").await.failed(REFUSED, "TOO_LARGE");
+    let messages = shell.run("read chat --json").await.json_lines();
+    assert_eq!(messages.iter().map(|it| &it["body"]).collect::<Vec<_>>(), ["yes", "", "a\rb", "stop"]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_space_in_a_list_hides_no_server() {
+    let shell = Shell::start();
+    let servers = format!("127.0.0.1:1, {} ", shell.0.servers().replace(',', ", "));
+    run(shell.command("send chat hello").env("RUNNEL_SERVERS", servers)).await.ok();
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn send_takes_an_argument_all_of_its_input_or_each_line() {
     let shell = Shell::start();
     let first: Position =
