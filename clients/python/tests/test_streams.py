@@ -17,7 +17,7 @@ import pytest
 from cluster import ROOT, until
 from openapi_schema_validator import OAS31Validator
 from openapi_spec_validator import OpenAPIV31SpecValidator
-from playwright.async_api import BrowserContext, Page, async_playwright, expect
+from playwright.async_api import BrowserContext, Page, Route, async_playwright, expect
 from test_console import QUIET
 from test_console_access import BODY, Node, node
 
@@ -116,6 +116,44 @@ async def test_a_repeat_of_a_page_s_first_read_displaces_no_newer_tab(
         await first.get_by_text(STOPPED).wait_for()
         repeat = "(url) => fetch(url).then((answer) => answer.status)"
         assert await first.evaluate(repeat, (await read.value).url) == 409
+
+
+async def test_the_page_outlasts_prerendering_a_proxy_s_errors_and_the_end_of_its_hold(
+    site: str, browser: BrowserContext, tmp_path: Path
+) -> None:
+    node, page = Node(tmp_path), await browser.new_page()
+    token, base = node.token(OWN), f"https://127.0.0.1:{node.http}"
+    statuses: list[int] = []
+
+    async def proxy(route: Route) -> None:
+        if await page.evaluate("document.prerendering"):
+            await route.fulfill(status=403, json={"code": "FORBIDDEN"})
+        elif statuses:
+            await route.fulfill(status=statuses.pop(), body="no node")
+        else:
+            await route.continue_()
+
+    await page.add_init_script(
+        "Object.defineProperty(document, 'prerendering', { get: () => !window.isOpen })"
+    )
+    await page.route(f"{base}/**", proxy)
+    async with node.running():
+        await page.goto(f"{site}/?node={base}&channel=alice/chat&token={token}")
+        async with page.expect_request(lambda request: "call=commit" in request.url) as commit:
+            await page.evaluate(
+                "window.isOpen = true; document.dispatchEvent(new Event('prerenderingchange'))"
+            )
+        await (await commit.value).response()
+        statuses += [502, 404, 502]
+    async with node.running():
+        async with page.expect_request(lambda it: "call=commit" in it.url and not statuses) as commit:
+            await expect(page.locator("p")).to_have_text([BODY, BODY])
+        await (await commit.value).response()
+        # This is how a hold lapses in a long outage.
+        detach = (await commit.value).url.replace("call=commit", "call=detach")
+        assert (await page.request.post(detach)).status == 204
+        node.call("send alice/chat last")
+        await expect(page.locator("p")).to_have_text([BODY, BODY, "last"])
 
 
 async def test_the_description_is_valid_and_answers_are_as_it_says(node: Node) -> None:
