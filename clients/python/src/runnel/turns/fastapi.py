@@ -46,6 +46,10 @@ log = logging.getLogger("runnel")
 # The module that a page imports. `router` serves it, and a static file server can do so too.
 BROWSER_JS = Path(__file__).with_name("browser.js")
 _FORWARDED_HEADERS = ("traceparent", "tracestate")
+_NO_LIFESPAN = (
+    "the router's lifespan has not run, as in a mounted application; include it in the outermost one, "
+    "or give that `lifespan=lambda _: inner.router.lifespan_context(inner)`"
+)
 _MAX_PAGE_TURNS = 100
 # The piece of events which says that a conversation has begun under the name. It may be somebody else's.
 _BEGUN = b": begun\n\n"
@@ -158,6 +162,8 @@ def router(
             handle = super().get_route_handler()
 
             async def handle_with_turns(request: Request) -> Response:
+                if not hasattr(routes, "turns"):
+                    raise RuntimeError(_NO_LIFESPAN)
                 request.state.turns = routes.turns
                 return await handle(request)
 
