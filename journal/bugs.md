@@ -599,6 +599,9 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [2418](2418-a-stream-outlasted-its-authorization.md) A stream outlasted its authorization.
 - [2419](2419-a-retried-edit-was-no-edit.md) A retried edit was no edit.
 - [2420](2420-a-refund-ran-after-decline.md) A refund ran after Decline.
+- [3520](3520-a-page-sends-only-the-last-click.md) A refund ran against the last click, so a page now sends only that one.
+- [3521](3521-a-commit-passes-over-no-unread-message.md) A commit passed over the message that a race's loser had taken.
+- [3522](3522-threads-end-before-gevent-s-exit.md) A thread that was still in a greenlet crashed gevent's exit.
 - [2421](2421-a-double-click-discarded-two-messages.md) A double click discarded two messages.
 - [2422](2422-the-tutorials-check-failed-innocent-turns.md) The tutorial's check failed innocent turns.
 - [2423](2423-a-crashing-handler-parked-innocent-turns.md) A crashing handler parked innocent turns.

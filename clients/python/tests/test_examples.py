@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import asyncio
 import contextlib
 import itertools
 import math
@@ -19,7 +20,7 @@ from urllib.parse import urlsplit
 
 import pytest
 from cluster import PATIENCE, PROGRAM, ROOT, Cluster, free_ports, until
-from playwright.async_api import Page, async_playwright, expect
+from playwright.async_api import Locator, Page, Route, async_playwright, expect
 
 import runnel
 
@@ -201,18 +202,127 @@ async def test_the_chat_loses_no_message_and_says_when_it_is_cut_off(page: Page)
     await expect(page.locator("#notice")).to_have_text(re.compile("opened: [^{]*230 bytes at most[^}]*$"))
 
 
-async def test_a_reply_shows_as_pending_and_a_loser_keeps_its_error(page: Page) -> None:
+REPLY = re.compile("/reply$")
+
+
+def refunds(folder: Path) -> int:
+    return "".join(map(Path.read_text, folder.glob("*/agent-?.log"))).count("Refunded order")
+
+
+async def click(page: Page, *buttons: str) -> None:
+    for name in buttons:
+        await page.get_by_role("button", name=name).last.click()
+
+
+async def ask_for_a_refund(page: Page) -> Locator:
+    await expect(page.locator("li[data-state=up]")).to_have_count(5)
+    await expect(page.locator("main")).to_have_attribute("data-connection", "connected")
+    row = page.locator("article").nth(await page.locator("article").count())
     await ask(page, "Refund order 63")
-    other = await page.context.new_page()
+    await expect(row).to_have_attribute("data-status", "waiting")
+    return row
+
+
+async def kill_the_agents(*tabs: Page) -> None:
+    for agent in (1, 2):
+        await tabs[0].click(f"#agent-{agent} [value=kill]")
+    await expect(tabs[0].locator("#agents li[data-state=up]")).to_have_count(0)
+    for tab in tabs:
+        await expect(tab.locator("main")).to_have_attribute("data-connection", "connecting")
+
+
+@pytest.mark.parametrize(
+    ("clicks", "status", "count"),
+    [
+        (["Approve", "Decline"], "completed", 0),
+        (["Approve", "Stop"], "stopped", 0),
+        (["Approve", "reload", "Stop", "reload"], "stopped", 0),
+        (["Decline", "Approve", "reload"], "completed", 1),
+        (["Approve", "other tab", "Decline"], "completed", 0),
+        (["Approve", "other tab", "Stop"], "stopped", 0),
+    ],
+    ids=str,
+)
+async def test_the_last_click_counts_while_the_servers_are_dead(
+    page: Page, tmp_path: Path, clicks: list[str], status: str, count: int
+) -> None:
+    # A real application's page and modules come from somewhere that is still up.
+    module = ROOT / "clients/python/src/runnel/turns/browser.js"
+    await page.context.route("**/browser.js", lambda route: route.fulfill(path=module))
+    row, tab, other = await ask_for_a_refund(page), page, await page.context.new_page()
     await other.goto(page.url)
-    await page.route(re.compile("/reply$"), lambda route: route.fulfill(status=503))
-    await page.get_by_role("button", name="Approve").click()
-    await expect(page.locator(".note")).to_have_text("approving…")
+    await expect(other.locator("article")).to_have_attribute("data-status", "waiting")
+    # However slow the clicks are, the servers stay away until all have been made.
+    is_over = asyncio.Event()
+    await page.context.route(
+        re.compile("/(events|reply|stop)"),
+        lambda route: route.continue_() if is_over.is_set() else route.fulfill(status=503),
+    )
+    bodies: list[str] = []
+    page.context.on("request", lambda request: bodies.append(request.post_data or ""))
+    await kill_the_agents(page, other)
+    for name in clicks:
+        if name == "other tab":
+            tab = other
+        else:
+            await (tab.reload() if name == "reload" else click(tab, name))
+    if tab is other:
+        await expect(row.locator(".reply")).to_contain_text("Your approval did not count")
+    is_over.set()
+    await expect(row).to_have_attribute("data-status", status)
+    assert refunds(tmp_path) == count
+    # An approval that raced with a stop could lose by chance.
+    assert any('"value":true' in body for body in bodies) == bool(count)
+
+
+async def test_a_reply_that_may_have_arrived_cannot_be_declined(page: Page, tmp_path: Path) -> None:
+    # The request is lost. A stop ends its repeats, also if the stop itself is held up through a reload.
+    row = await ask_for_a_refund(page)
+    await page.route(re.compile("/(reply|stop)$"), lambda route: route.abort())
+    await click(page, "Approve")
+    await page.reload()
+    await expect(row.locator(".reply")).to_contain_text("may have arrived, so this can no longer be declined")
     await expect(page.get_by_role("button", name="Decline")).to_be_disabled()
-    await other.get_by_role("button", name="Decline").click()
-    await expect(page.locator(".answer")).to_have_text("I have refunded nothing.")
+    await click(page, "Stop")
+    await page.reload()
+    await expect(row.locator(".reply")).to_contain_text("although a stop has replaced it")
     await page.unroute_all()
-    await expect(page.locator(".note")).to_contain_text("completed. Approving failed")
+    await expect(row).to_have_attribute("data-status", "stopped")
+    await expect(row.locator(".reply")).to_have_text("Your approval did not count: the turn ended first.")
+    await expect(row.locator(".steps")).to_have_text("Steps that ran: plan")
+    assert refunds(tmp_path) == 0
+
+    # The response is lost.
+    async def lose_the_response(route: Route) -> None:
+        await route.fetch()
+        await route.abort()
+
+    row = await ask_for_a_refund(page)
+    await page.route(REPLY, lose_the_response)
+    await click(page, "Approve")
+    await expect(row.locator(".answer")).not_to_be_empty()
+    await click(page, "Stop")
+    await expect(row.locator(".steps")).to_have_text("Steps that ran: plan, refund")
+    await expect(row.locator(".reply")).to_be_empty()
+    assert refunds(tmp_path) == 1
+
+
+async def test_a_reply_that_loses_to_another_device_is_reported(page: Page, tmp_path: Path) -> None:
+    row = await ask_for_a_refund(page)
+    assert page.context.browser is not None
+    other = await page.context.browser.new_page()
+    await other.goto(page.url)
+    await page.route(REPLY, lambda route: route.fulfill(status=503))
+    await click(page, "Approve")
+    await expect(page.get_by_role("button", name="Decline")).to_be_disabled()
+    await click(other, "Decline")
+    for _ in range(2):
+        await expect(row.locator(".answer")).to_have_text("I have refunded nothing.")
+        await expect(row.locator(".reply")).to_have_text(
+            "Your approval did not count: another reply came first."
+        )
+        await page.reload()
+    assert refunds(tmp_path) == 0
 
 
 async def test_a_double_click_discards_one_message(page: Page) -> None:

@@ -18,6 +18,7 @@ import sys
 from collections.abc import AsyncIterator, Iterator
 from pathlib import Path
 
+import pytest
 from cluster import PATIENCE, PROGRAM, ROOT, Cluster, free_ports, until
 from playwright.async_api import Page, async_playwright, expect
 from test_examples import FAST_CLOCK, QUIET
@@ -166,6 +167,29 @@ async def test_the_tutorial_s_page_loses_no_message(cluster: Cluster, tmp_path: 
             await page.get_by_role("button", name="Try again").click()
             (tmp_path / "finish offline").touch()
             await shows(page, "offline", rf"Process \d+ counts: {WHOLE_COUNT} \[completed\]$")
+
+
+async def test_the_tutorial_s_page_sends_the_last_click(
+    cluster: Cluster, tmp_path: Path, capfd: pytest.CaptureFixture[str]
+) -> None:
+    (port,) = free_ports(1)
+    with contextlib.ExitStack() as servers:
+        servers.enter_context(running_servers(tmp_path, FILES, ",".join(cluster.servers), port))
+        async with two_devices(port) as (page, _):
+            await page.goto(f"http://127.0.0.1:{port}/?name={port}")
+            await send(page, "refund")
+            await page.click("#approve")
+            await shows(page, "refund", r"Your money is on its way. \[completed\]$")
+            await send(page, "refund")
+            await shows(page, "refund", r" \[waiting\]")
+            servers.close()
+            await expect(page.locator("#log")).to_contain_text("(connecting)")
+            await page.click("#approve")
+            await page.click("#decline")
+            await expect(page.locator("#log")).to_contain_text("(Decline: unsent)")
+            servers.enter_context(running_servers(tmp_path, FILES, ",".join(cluster.servers), port))
+            await shows(page, "refund", r" \[completed\]$")
+    assert capfd.readouterr().out.count("Refunded") == 1
 
 
 async def test_the_page_in_the_guide_works_with_the_server_in_the_readme(

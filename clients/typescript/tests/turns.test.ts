@@ -1236,16 +1236,66 @@ test("an edit that is sent again stays an edit", async (t) => {
   );
 });
 
-test("a page's first reply counts, although it is held up", async (t) => {
+test("a page repeats only its last reply, and reports what became of the first", async (t) => {
   const { turns, serve, sees } = await setUp(t);
-  let refusals = 3;
-  const page = pageOf(t, turns, (_, body) => String(body).includes("first") && refusals-- > 0 && 503);
+  let [refusal, attempts] = [0, 0];
+  const page = pageOf(t, turns, (_, body) => String(body).includes("first") && (attempts++, refusal));
   serve(async function* (turn) {
     yield (await turn.wait<string>("approval"))!;
   });
-  const waiting = await sees(await turns.send("c", "?"), { status: "waiting" });
-  await Promise.all([page.reply(waiting, "first"), rejects(page.reply(waiting, "second"), { status: 409 })]);
-  await sees(waiting.id, { text: "first" });
+  for (const [status, error] of [
+    [429, { status: 409 }],
+    [503, { name: "UnknownOutcome" }],
+  ] as const) {
+    [refusal, attempts] = [status, 0];
+    const waiting = await sees(await turns.send("c", "?"), { status: "waiting" });
+    const first = rejects(page.reply(waiting, "first"), error);
+    await until(() => attempts > 1 && page.canReply(waiting, "second") === (status === 429));
+    await Promise.all([first, page.reply(waiting, "second")]);
+    await sees(waiting.id, { text: "second" });
+    await until(() => !page.pendingReplies.length);
+  }
+});
+
+test("a stopped turn shows every step that ran, also one whose result was never stored", async (t) => {
+  const { turns, serve, sees } = await setUp(t);
+  let hasRefunded = false;
+  serve(async function* (turn) {
+    yield await turn.step("plan", () => "planned");
+    if (turn.content === "plan") return;
+    await turn.step("refund", () => ((hasRefunded = true), once(turn.signal, "abort")));
+    await turn.step("never", () => 1);
+  }, LONG);
+  equal((await sees(await turns.send("c", "plan"), { status: "completed" })).steps, undefined);
+  const id = await turns.send("c", "refund");
+  await until(() => hasRefunded);
+  await turns.stop("c", id);
+  const steps = [
+    { name: "plan", done: true },
+    { name: "refund", done: false },
+  ];
+  deepEqual((await sees(id, { status: "stopped" })).steps, steps);
+  deepEqual((await turns.read("c"))[1]!.steps, steps);
+});
+
+test("a page that has been connected outlasts a proxy's 404", async (t) => {
+  let requests = 0;
+  const snapshot = 'data: {"type":"snapshot","turns":[]}\n\n';
+  const fetch = async () => new Response(snapshot, { status: ++requests === 2 ? 404 : 200 });
+  const page = new Conversation("/c", () => {}, { fetch, onError() {} });
+  t.after(() => page.close());
+  await until(() => requests > 2 || page.connection === "closed");
+  ok(page.connection !== "closed");
+});
+
+test("the events end when their request is aborted, although nobody cancels the body", async (t) => {
+  const { turns } = await setUp(t);
+  const reader = new AbortController();
+  const request = new Request("http://app/c/events", { signal: reader.signal });
+  const watch = t.mock.method(turns[LINK], "watch");
+  await fetchHandler(turns, OPEN)(request);
+  reader.abort();
+  ok(request.signal.aborted && watch.mock.calls[0]!.arguments[1]!.aborted);
 });
 
 test("a reader that was away during a trim drops the trimmed turns, and its events end after a while", async (t) => {

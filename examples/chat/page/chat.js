@@ -6,7 +6,6 @@ const $ = (selector, parent = document) => parent.querySelector(selector);
 location.hash ||= crypto.randomUUID().slice(0, 8);
 const name = location.hash.slice(1);
 let [watchError, actionError, isStopOnItsWay] = ["", "", false];
-const replyErrors = new Map();
 const chat = new Conversation(`/chat/${encodeURIComponent(name)}`, draw, {
   onStatus: draw,
   onError: (error) => (watchError = error.message),
@@ -26,15 +25,19 @@ function draw() {
     $(".question", row).textContent = turn.content;
     $(".answer", row).textContent = turn.text ?? "";
     drawTool($(".tool", row), turn);
-    $(".note", row).textContent = noteOnReply(turn) ?? noteOn(turn);
+    $(".note", row).textContent = noteOn(turn);
+    $(".reply", row).textContent = noteOnReply(chat.pendingReplies.find(({ cursor }) => cursor === turn.cursor));
+    $(".steps", row).textContent = noteOnSteps(turn);
     $(".retry", row).onclick = once(() => send(turn.content, turn.id));
     $(".discard", row).onclick = once(() => chat.discard(turn.id));
   });
-  if (!chat.current) actionError = "";
-  const notices = { connecting: "Connecting…", closed: `This conversation can't be opened: ${watchError}` };
+  if (!chat.current && chat.turns.length) actionError = "";
+  // After a reload, a reply is known before its turn is.
+  const unseen = chat.turns.length ? undefined : chat.pendingReplies.findLast(({ status }) => status !== "lost");
+  const notices = { connecting: `Connecting… ${noteOnReply(unseen)}`.trim(), closed: `This conversation can't be opened: ${watchError}` };
   $("#notice").textContent = notices[chat.connection] ?? actionError;
   $("main").dataset.connection = chat.connection;
-  $("#stop").disabled = isStopOnItsWay || !chat.current;
+  $("#stop").disabled = isStopOnItsWay || !(chat.current || unseen);
   if (isAtEnd) scroller.scrollTop = scroller.scrollHeight;
 }
 
@@ -44,22 +47,29 @@ function drawTool(box, turn) {
   if (!call) return;
   $("code", box).textContent = `${call.name}(${JSON.stringify(call.arguments)})${result ? ` → ${result.result}` : ""}`;
   for (const button of box.querySelectorAll("button")) {
-    button.disabled = chat.pendingReply(turn) !== undefined;
-    button.onclick = once(async () => {
-      replyErrors.delete(turn.id);
-      const value = button.value === "true";
-      await chat.reply(turn, value).catch(({ message }) => replyErrors.set(turn.id, { value, message }));
-      draw();
-    });
+    const value = button.value === "true";
+    button.disabled = !chat.canReply(turn, value);
+    // A reply that fails stays in `chat.pendingReplies`, with its error.
+    button.onclick = once(() => chat.reply(turn, value).catch(() => {}));
   }
 }
 
-function noteOnReply(turn) {
-  const [pending, failed] = [chat.pendingReply(turn), replyErrors.get(turn.id)];
-  if (pending !== undefined) return pending ? "approving…" : "declining…";
-  // A reply whose outcome was unknown may have counted after all.
-  if (!failed || turn.replies?.approval === failed.value) return undefined;
-  return `${noteOn(turn)}. ${failed.value ? "Approving" : "Declining"} failed: ${failed.message}`;
+function noteOnReply(reply) {
+  if (!reply) return "";
+  const [what, other] = reply.value ? ["Your approval", "declined"] : ["Your refusal", "approved"];
+  return {
+    unsent: `${what} has not been sent yet, so you can still change it.`,
+    sending: `${what} may have arrived, so this can no longer be ${other}.`,
+    unknown: `${what} may have arrived, although ${reply.error}.`,
+    sent: `${what} has arrived.`,
+    failed: `${what} did not count: ${reply.error}.`,
+    lost: `${what} did not count: ${reply.error}.`,
+  }[reply.status];
+}
+
+function noteOnSteps({ steps }) {
+  const names = steps?.map(({ name, done }) => (done ? name : `${name} (begun, and may have taken effect)`));
+  return names ? `Steps that ran: ${names.join(", ")}` : "";
 }
 
 function noteOn({ status, resumed, until, stopping, suspended, error, cursor, attempt, replies }) {

@@ -60,6 +60,7 @@ export function fetchHandler<Content>(
       return checkedEvents(turns, conversation, isAllowed, {
         last: lastIn(query),
         from: query.get("from") ?? undefined,
+        signal: request.signal,
       });
     if (action === "turns") {
       const [last, before] = [
@@ -105,11 +106,18 @@ function checkRule(name: string, rule: unknown): void {
     throw new TypeError(`\`${name}\` must be a function of a request and a conversation, or "everybody"`);
 }
 
-/** A conversation's events as server-sent events, for a route of your own. The options are those of the query. */
+interface EventOptions {
+  last?: number | undefined;
+  from?: string | undefined;
+  /** Ends the watch. Next.js drops the response to a reader who has left, without cancelling its body. */
+  signal?: AbortSignal | undefined;
+}
+
+/** A conversation's events as server-sent events, for a route of your own. Give it the query's options and the request's signal. */
 export async function eventResponse<Content>(
   turns: Turns<Content>,
   conversation: string,
-  options: { last?: number | undefined; from?: string | undefined } = {},
+  options: EventOptions = {},
 ): Promise<Response> {
   // The application's route checks when the browser connects again.
   return checkedEvents(turns, conversation, async () => false, options);
@@ -119,9 +127,11 @@ async function checkedEvents<Content>(
   turns: Turns<Content>,
   conversation: string,
   isStillAllowed: () => Promise<boolean>,
-  { last, from }: { last?: number | undefined; from?: string | undefined },
+  { last, from, signal }: EventOptions,
 ): Promise<Response> {
   const cancellation = new AbortController();
+  signal?.addEventListener("abort", () => cancellation.abort(), { signal: cancellation.signal });
+  if (signal?.aborted) return new Response(null, { status: 408 });
   const pieces = turns[LINK].watch({ conversation, last, from, sse: true }, cancellation.signal);
   let unsent: IteratorResult<Buffer, void>[];
   try {

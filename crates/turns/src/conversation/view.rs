@@ -134,6 +134,7 @@ impl Conversation {
             .with("stopping", turn.halt.is_some())
             .with("wait", &turn.wait)
             .with("replies", &turn.replies)
+            .with_some("steps", Some(&turn.begun).filter(|it| turn.ended_at.is_some() && !it.is_empty()))
             .with("usage", &turn.usage)
             .with("error", if is_skipped { Some(Reason::skipped()) } else { turn.error.clone() })
             .with("created_at", turn.created_at)

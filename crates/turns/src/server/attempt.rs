@@ -3,6 +3,7 @@
 use std::pin::pin;
 use std::time::Duration;
 
+use futures_channel::oneshot;
 use futures_util::future::try_join;
 use futures_util::{FutureExt, TryFutureExt};
 use runnel_client_core::{Channel, Outcome};
@@ -69,7 +70,7 @@ impl Drop for Handler<'_> {
 
 enum News {
     Records,
-    Step(Step),
+    Step((Step, oneshot::Sender<Outcome<()>>)),
     Ending(Ending),
     Death(String),
 }
@@ -164,10 +165,9 @@ impl Worker<'_> {
             match race(own.map(Ok), records.map(|news| news.map(|()| News::Records))).await? {
                 News::Records => self.catch_up_patiently().await?,
                 News::Step((step, done)) => {
-                    let (name, record) = step.unzip();
-                    let outcome = match (self.take_step(record, draft).await, name) {
+                    let outcome = match (self.take_step(&step, draft).await, step) {
                         // A quota of bytes bounds a record's size too, and another attempt would not help.
-                        (Err(failure), Some(name)) if failure.code() == Code::MessageTooLarge => {
+                        (Err(failure), Step::End { name, .. }) if failure.code() == Code::MessageTooLarge => {
                             draft.with(|draft| draft.results.remove(&name));
                             Err(failure)
                         }
@@ -187,22 +187,24 @@ impl Worker<'_> {
         }
     }
 
-    /// Stores a step's record, or else confirms the loan. A refusal can hold that up for long, so it looks out for a stop.
-    async fn take_step(&mut self, record: Option<Object>, draft: &Watched<Draft>) -> Outcome<()> {
+    /// Stores a step's record. A refusal can hold that up for long, so it looks out for a stop.
+    async fn take_step(&mut self, step: &Step, draft: &Watched<Draft>) -> Outcome<()> {
         let (loan, pulse, channel) = (self.loan, self.pulse, self.conversation.channel());
-        let message = record.map(private);
-        let append =
-            message.clone().map(|it| self.fenced(Append { messages: vec![it], ..Append::default() }));
+        let message = match step {
+            Step::Begin(record) => outgoing(record.clone()),
+            Step::End { record, .. } => private(record.clone()),
+        };
+        let append = self.fenced(Append { messages: vec![message.clone()], ..Append::default() });
         let mut step = pin!(async {
-            match append {
-                Some(append) => loan.io.append_patiently(channel, append).await.map(|it| it.end),
-                None => pulse.confirm().await.map(|()| None),
+            // The fence refuses a record only once another worker has written, which is later than the loan's end.
+            if let Step::Begin(_) = step {
+                pulse.confirm().await?;
             }
+            loan.io.append_patiently(channel, append).await.map(|it| it.end.unwrap_or_default())
         });
         loop {
             let news = loan.news_after(self.conversation.transcript.position);
             if let Some(end) = race(step.as_mut().map_ok(Some), news.map_ok(|()| None)).await? {
-                let Some((end, message)) = end.zip(message) else { return Ok(()) };
                 self.next_seq += 1;
                 return self.take_own(end, message).await;
             }

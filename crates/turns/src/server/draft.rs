@@ -31,7 +31,7 @@ pub enum Note {
     /// The earlier attempts' answer is to be kept.
     Resume,
     Usage(Usage),
-    /// Answered once the broker has confirmed that the worker still has its loan.
+    /// Answered once the broker has confirmed that the worker still has its loan, and has stored the step's `begin`.
     BeginStep(String),
     /// Answered once the result is stored.
     EndStep {
@@ -90,8 +90,15 @@ impl Ending {
     }
 }
 
-/// A step's name and the record to store, or none to check the loan.
-pub type Step = (Option<(String, Object)>, oneshot::Sender<Outcome<()>>);
+/// A record of a step, which the handler waits for.
+pub enum Step {
+    /// The step may run once this is stored, so readers know of every step that can have had an effect.
+    Begin(Object),
+    End {
+        name: String,
+        record: Object,
+    },
+}
 
 pub struct Draft {
     id: String,
@@ -108,7 +115,7 @@ pub struct Draft {
     /// How often this attempt has added to the usage.
     usage_version: u64,
     is_usage_unsent: bool,
-    pub steps: VecDeque<Step>,
+    pub steps: VecDeque<(Step, oneshot::Sender<Outcome<()>>)>,
     /// The results that are stored, or on their way, by their steps' names.
     pub results: BTreeMap<String, Json>,
     /// How the attempt ends, once that is known. No chunk is accepted afterwards.
@@ -232,7 +239,9 @@ impl Draft {
                 return Err(refused(Code::BadRequest, format!("the step {name:?} has a result already")));
             }
             Note::BeginStep(name) => {
-                return check_label("a step's name", &name).map(|()| Some(self.add_step(None)));
+                check_label("a step's name", &name)?;
+                let record = Object::of_type("begin").with("id", &self.id).with("name", &name);
+                return Ok(Some(self.add_step(Step::Begin(record))));
             }
             Note::EndStep { name, result, usage } => {
                 if self.results.get(&name).is_some_and(|first| *first != result) {
@@ -252,7 +261,7 @@ impl Draft {
                 let with_usage = (self.usage_version > 0).then(|| self.with_usage(record.clone()));
                 let record = with_usage.filter(|it| it.bytes() <= room).unwrap_or(record);
                 self.results.insert(name.clone(), result);
-                return Ok(Some(self.add_step(Some((name, record)))));
+                return Ok(Some(self.add_step(Step::End { name, record })));
             }
             Note::Wait { wait, until } => {
                 check_label("a wait's name", &wait.name)?;
@@ -281,9 +290,9 @@ impl Draft {
         Ok(None)
     }
 
-    fn add_step(&mut self, record: Option<(String, Object)>) -> oneshot::Receiver<Outcome<()>> {
+    fn add_step(&mut self, step: Step) -> oneshot::Receiver<Outcome<()>> {
         let (done, stored) = oneshot::channel();
-        self.steps.push_back((record, done));
+        self.steps.push_back((step, done));
         stored
     }
 

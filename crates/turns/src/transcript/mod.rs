@@ -219,9 +219,15 @@ impl Transcript {
                 }
                 None => {}
             },
+            "begin" => {
+                // A worker reads its own `begin` back, and does not run the step if a stop has come first.
+                let is_running = |turn: &&mut Turn| turn.status == Status::Running && turn.halt.is_none();
+                Some(self.turn_mut(current?)).filter(is_running)?.note_step(record.get("name")?, false);
+            }
             "step" => {
                 let turn = Some(self.turn_mut(current?)).filter(|turn| turn.status == Status::Running)?;
                 turn.steps.entry(record.get("name")?).or_insert(record.get("result")?);
+                turn.note_step(record.get("name")?, true);
                 turn.take_usage(record);
             }
             "reply" => changed.push(self.reply(current?, record, time)?),
@@ -367,7 +373,7 @@ impl Transcript {
         let turn = self.turn_mut(seq);
         (turn.status, turn.ended_at) = (status, Some(time));
         (turn.halt, turn.until, turn.wait) = Default::default();
-        let bytes = turn.keep_only_results() + turn.answer.bytes();
+        let bytes = turn.keep_only_results() + turn.keep_begun_if_cut_short() + turn.answer.bytes();
         let turn = &self.turns[&seq];
         self.summary.size = self.summary.size.saturating_add(bytes as u64);
         self.unfinished.remove(&seq);

@@ -41,6 +41,14 @@ pub struct Wait {
     pub prompt: Json,
 }
 
+/// A step that may have had its effect. Readers are shown these if its turn is cut short.
+#[derive(Clone, Debug, PartialEq, Serialize)]
+pub struct Begun {
+    name: String,
+    /// Whether its result was stored.
+    done: bool,
+}
+
 /// Why a turn has failed, in words that its readers may see.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Reason {
@@ -99,6 +107,8 @@ pub struct Turn {
     pub replies: BTreeMap<String, Json>,
     /// A finished turn keeps only those that its parts name.
     pub steps: BTreeMap<String, Json>,
+    /// Every step that was let begin, in order. A completed turn keeps none.
+    pub begun: Vec<Begun>,
     pub usage: Usage,
     /// How many of the running attempt's additions `usage` includes.
     pub usage_version: u64,
@@ -167,6 +177,7 @@ impl Turn {
             wait: None,
             replies: BTreeMap::new(),
             steps: BTreeMap::new(),
+            begun: Vec::new(),
             usage: Usage::new(),
             usage_version: 0,
             error: None,
@@ -182,6 +193,21 @@ impl Turn {
         if resumed == Resumed::Restarted {
             (self.answer, self.recorded) = Default::default();
         }
+    }
+
+    pub(super) fn note_step(&mut self, name: String, done: bool) {
+        match self.begun.iter_mut().rev().find(|step| step.name == name) {
+            Some(step) => step.done |= done,
+            None => self.begun.push(Begun { name, done }),
+        }
+    }
+
+    /// Frees the names of a completed turn's steps, and gives the size of any other's.
+    pub(super) fn keep_begun_if_cut_short(&mut self) -> usize {
+        if self.status == Status::Completed {
+            self.begun = Vec::new();
+        }
+        self.begun.iter().map(|step| step.name.len() + VALUE_BYTES).sum()
     }
 
     /// Frees the steps that no part names, and gives the size of the others.

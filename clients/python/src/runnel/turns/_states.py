@@ -15,12 +15,14 @@ Event = dict[str, Any]
 Part = dict[str, Any]
 
 
-class _Suspension(TypedDict, total=False):
+class _Optional(TypedDict, total=False):
     # Present only on the turn at which an operator has suspended the conversation.
     suspended: Literal[True]
+    # Present once a turn with steps has been cut short. Each has a `name`, and whether it is `done`.
+    steps: list[dict[str, Any]]
 
 
-class TurnState(_Suspension):
+class TurnState(_Optional):
     """One message and its answer. docs/reference/turns-reference.md describes the fields."""
 
     id: str

@@ -17,6 +17,8 @@ const STOP_WAIT_MS = 1_000;
 /** A hidden tab that has given up its connection loads the conversation this often. */
 const HIDDEN_POLL_MS = 10_000;
 const UNFINISHED = ["queued", "running", "postponed", "waiting", "parked"];
+/** Ends the sending of a reply with success. */
+const COUNTED = Symbol("counted");
 /** The server answered with an error. A message that was rejected because a turn is unfinished gets 409. */
 export class HttpError extends Error {
     status;
@@ -82,6 +84,138 @@ export function applyEvent(turns, event) {
             return turns;
     }
 }
+/**
+ * A page's replies, one for each wait. The user's last click is the only one that is ever sent or repeated.
+ *
+ * A request that gets no clear answer may have arrived, and cannot be called back. So a reply stays in the page for as
+ * long as the page is not connected, where a later click can still replace it.
+ */
+class Replies {
+    all;
+    #courier;
+    /** The replies that are being sent, by `keyOf`. Aborting with `COUNTED` is a success. */
+    #deliveries = new Map();
+    constructor(stored, courier) {
+        [this.all, this.#courier] = [stored, courier];
+        // A failure shows in `all`.
+        for (const reply of stored)
+            if (reply.status === "unsent" || reply.status === "sending")
+                this.#start(reply).catch(() => { });
+    }
+    find(wait) {
+        return this.all.find((reply) => keyOf(reply) === keyOf(wait));
+    }
+    async add(reply) {
+        const [earlier, delivery] = [this.find(reply), this.#deliveries.get(keyOf(reply))];
+        const isRepeat = earlier && isSameJson(earlier.value, reply.value);
+        if (isRepeat && (delivery || earlier.status === "sent"))
+            return delivery?.made;
+        if (earlier?.status === "sent")
+            throw new HttpError(409, "an earlier reply has counted");
+        if (earlier)
+            this.#withdraw(earlier, "a later reply has replaced it");
+        return this.#start({ ...reply, status: mayHaveArrived(earlier) ? "sending" : "unsent" });
+    }
+    /** Ends the sending of what a later click contradicts. */
+    overrule({ id, name, value }) {
+        for (const reply of this.all) {
+            if (id !== undefined && id !== reply.id)
+                continue;
+            if (name === undefined)
+                this.#withdraw(reply, "a stop has replaced it");
+            else if (name === reply.name && !isSameJson(value, reply.value))
+                this.#withdraw(reply, "a later reply has replaced it");
+        }
+    }
+    /** Takes the turns' word on what has become of the replies. A snapshot has every turn that still waits. */
+    settle(turns, isSnapshot) {
+        for (const reply of this.all) {
+            const turn = turns.find(({ cursor }) => cursor === reply.cursor);
+            if (!turn) {
+                if (!isSnapshot)
+                    continue;
+                const gone = new HttpError(409, "the turn is not waiting");
+                this.#end(reply, undefined, mayHaveArrived(reply) ? new UnknownOutcome(reply.id, gone) : gone);
+            }
+            else if (Object.hasOwn(turn.replies, reply.name)) {
+                const counted = turn.replies[reply.name];
+                if (isSameJson(counted, reply.value))
+                    this.#end(reply, undefined, COUNTED);
+                else
+                    this.#lose(reply, counted === null ? "the wait has timed out" : "another reply came first");
+            }
+            else if (!UNFINISHED.includes(turn.status)) {
+                this.#lose(reply, "the turn ended first");
+            }
+        }
+    }
+    #lose(reply, error) {
+        if (reply.status !== "lost" || reply.error !== error)
+            this.#end(reply, { ...reply, status: "lost", error }, new HttpError(409, error));
+    }
+    #withdraw(reply, why) {
+        if (this.#deliveries.has(keyOf(reply)))
+            this.#giveUp(reply, new HttpError(409, why));
+    }
+    #giveUp(reply, cause) {
+        const [isInDoubt, error] = [mayHaveArrived(reply), cause.message];
+        const thrown = isInDoubt ? new UnknownOutcome(reply.id, cause) : cause;
+        this.#end(reply, { ...reply, status: isInDoubt ? "unknown" : "failed", error }, thrown);
+    }
+    #end(wait, last, reason) {
+        this.#deliveries.get(keyOf(wait))?.end.abort(reason);
+        this.#deliveries.delete(keyOf(wait));
+        this.#set(wait, last);
+    }
+    #set(wait, reply) {
+        this.all = [...this.all.filter((old) => keyOf(old) !== keyOf(wait)), ...(reply ? [reply] : [])];
+        this.#courier.onChange();
+    }
+    #start(reply) {
+        const end = new AbortController();
+        const made = new Promise((resolve, reject) => {
+            end.signal.onabort = () => (end.signal.reason === COUNTED ? resolve() : reject(end.signal.reason));
+        });
+        this.#deliveries.set(keyOf(reply), { made, end });
+        if (!this.all.includes(reply))
+            this.#set(reply, reply);
+        void this.#deliver(reply, end);
+        return made;
+    }
+    async #deliver(reply, end) {
+        const [courier, { signal }] = [this.#courier, end];
+        for (let failures = 0, isFirst = true; !signal.aborted; isFirst = false) {
+            if (courier.connection() === "connecting") {
+                await sleep(FIRST_PAUSE_MS);
+                continue;
+            }
+            if (courier.connection() === "closed" && !isFirst) {
+                // The storage still has it, for the next `Conversation`.
+                this.#deliveries.delete(keyOf(reply));
+                return end.abort(new UnknownOutcome(reply.id, new Error("the conversation has been closed")));
+            }
+            const sending = { ...reply, status: "sending" };
+            try {
+                await courier.post(reply, signal, () => this.#set(reply, sending));
+                if (!signal.aborted)
+                    this.#end(reply, { ...reply, status: "sent" }, COUNTED);
+            }
+            catch (error) {
+                if (signal.aborted)
+                    return;
+                const isRefusal = error instanceof HttpError && error.status < 500;
+                // The server accepts a repeat of the reply that has counted, so a 409 speaks for every attempt.
+                if (isRefusal && error.status === 409)
+                    return this.#lose(reply, error.message);
+                if (isRefusal && (error.isFinal || error.retryAfterMs > REPEAT_FOR_MS))
+                    return this.#giveUp(reply, error);
+                this.#set(reply, (reply = isRefusal ? reply : sending));
+                await sleep(Math.min(retryAfterOf(error), REPEAT_FOR_MS));
+                await pause(failures++);
+            }
+        }
+    }
+}
 /** Watches a conversation until it is closed, and reconnects whenever its server fails. */
 export class Conversation {
     /** The turns, oldest first. Each change makes a new array. */
@@ -109,8 +243,11 @@ export class Conversation {
     #lastSent;
     /** The parents that this page's messages have named, so that an edit which is sent again stays an edit. */
     #parents = new Map();
-    /** This page's replies, from when they are made unless they fail, by their turns' cursors and their waits' names. */
-    #replies = new Map();
+    /** The turns whose stops have had no clear answer yet. They are stopped again whenever the page connects. */
+    #owedStops;
+    #replies;
+    /** Carries clicks between this browser's tabs, since a tab must not send what the user has overruled in another. */
+    #tabs;
     /**
      * @param url The conversation's address, such as `/chat/42`.
      * @param onChange Is called with all the turns when they have loaded, and after each change.
@@ -120,7 +257,20 @@ export class Conversation {
         this.#onChange = onChange;
         this.#fetch = options.fetch ?? ((url, init) => fetch(url, init));
         this.#options = options;
-        this.pending = JSON.parse(options.storage?.getItem(`runnel ${url}`) ?? "[]");
+        const stored = (kind) => JSON.parse(options.storage?.getItem(`${kind} ${url}`) ?? "[]");
+        this.#owedStops = new Set(stored("runnel-stops"));
+        this.#replies = new Replies(stored("runnel-replies"), {
+            connection: () => this.connection,
+            post: (reply, signal, onLeaving) => this.#postReply(reply, signal, onLeaving),
+            onChange: () => this.#saveClicks(),
+        });
+        if (document && globalThis.BroadcastChannel) {
+            this.#tabs = new BroadcastChannel(`runnel ${new URL(url, document.baseURI)}`);
+            this.#tabs.onmessage = (event) => this.#replies.overrule(event.data);
+            // Node.js with a simulated DOM would otherwise never exit.
+            this.#tabs.unref?.();
+        }
+        this.pending = stored("runnel");
         for (const { id, content, status, parent } of this.pending) {
             // An attempt from before the reload may have been stored.
             this.#inDoubt.add(`messages ${id}`);
@@ -166,32 +316,36 @@ export class Conversation {
         return this.send(content, undefined, turn.parent);
     }
     /**
-     * Answers what a waiting turn asks. It gets 409 if the turn has had another reply, or waits no longer. Replies to one
-     * question keep their order, so the first counts.
+     * Answers what a waiting turn asks, and returns once that has counted. It waits for a connection, however long.
+     * An `HttpError` means that it has not counted: 409 if the wait has ended without it, or a later reply or stop has
+     * replaced it. An `UnknownOutcome` means that it is no longer repeated, but may have arrived.
      */
-    async reply(turn, value) {
-        const { id, cursor, wait } = turn;
+    async reply({ id, cursor, wait }, value) {
         if (!wait)
             throw new HttpError(409, "the turn is not waiting");
-        const [body, key] = [JSON.stringify({ id, name: wait.name, value }), `${cursor} ${wait.name}`];
-        const post = () => this.#post("reply", id, body, (status) => status === 204);
-        const earlier = this.#replies.get(key)?.made;
-        if (earlier)
-            return earlier.then(post, () => this.reply(turn, value));
-        // A message that is held up must not let the wait time out, but an earlier stop of its turn comes first.
-        const stop = this.#stops.get(id) ?? Promise.resolve();
-        const made = this.#inOrder(0, () => stop.then(post)).catch((error) => {
-            this.#replies.delete(key);
-            this.#tellStatus();
-            throw error;
-        });
-        this.#replies.set(key, { value, made });
-        this.#tellStatus();
-        return made;
+        const click = { id, name: wait.name, value: JSON.parse(JSON.stringify(value) ?? "null") };
+        if (click.value === null)
+            throw new HttpError(400, "a reply cannot be null, which stands for a timeout");
+        this.#tellTabs(click);
+        return this.#replies.add({ ...click, cursor, status: "unsent" });
     }
-    /** This page's reply to what a turn is still seen to ask, or `undefined`. */
+    /** This page's replies that their turns do not show as having counted, oldest first. Each change makes a new array. */
+    get pendingReplies() {
+        return this.#replies.all;
+    }
+    /** The value of this page's reply to what a turn is still seen to ask, unless that has failed. */
     pendingReply({ cursor, wait }) {
-        return wait ? this.#replies.get(`${cursor} ${wait.name}`)?.value : undefined;
+        const reply = wait ? this.#replies.find({ cursor, name: wait.name }) : undefined;
+        return isUndecided(reply) ? reply?.value : undefined;
+    }
+    /** Whether to offer this reply. It is false once another may have arrived, or a stop of the turn is on its way. */
+    canReply({ id, cursor, wait }, value) {
+        if (!wait || this.#owedStops.has(id))
+            return false;
+        const reply = this.#replies.find({ cursor, name: wait.name });
+        if (reply?.status === "unknown")
+            return isSameJson(reply.value, value);
+        return !mayHaveArrived(reply);
     }
     /**
      * Sends a message, and answers with its turn's id. It is stored once, however often it is repeated. An
@@ -236,6 +390,13 @@ export class Conversation {
         const unstopped = this.turns.find(({ status, stopping }) => UNFINISHED.includes(status) && !stopping);
         const seen = (id === undefined ? unstopped : this.turns.find((turn) => turn.id === id))?.id;
         id ??= isBehind ? undefined : (unstopped ?? this.current)?.id;
+        // After a reload, a reply may be known before its turn is.
+        const meant = id ?? seen ?? this.pendingReplies.find(isUndecided)?.id;
+        this.#replies.overrule({ id: meant });
+        this.#tellTabs({ id: meant });
+        if (meant !== undefined)
+            this.#owedStops.add(meant);
+        this.#saveClicks();
         const patienceMs = seen === undefined ? Infinity : seen === id ? 0 : STOP_WAIT_MS;
         const made = this.#inOrder(patienceMs, (isOvertaking) => {
             // A stop that overtakes a message must name its turn, or it might end that message's instead.
@@ -244,7 +405,11 @@ export class Conversation {
             const body = JSON.stringify(named === undefined ? { key } : { id: named });
             return this.#post("stop", key, body, (status) => status === 204);
         });
-        this.#stops.set(id ?? seen, made.catch(() => { }));
+        const ended = made.catch((error) => error);
+        this.#stops.set(meant, ended);
+        if (!((await ended) instanceof UnknownOutcome) && meant !== undefined)
+            this.#owedStops.delete(meant);
+        this.#saveClicks();
         await made;
     }
     /** Stops watching. The answers go on without this reader. */
@@ -258,6 +423,41 @@ export class Conversation {
     #isPending(id) {
         return this.pending.some((message) => message.id === id);
     }
+    #tellTabs(click) {
+        if (!this.#isClosed)
+            this.#tabs?.postMessage(click);
+    }
+    #saveClicks() {
+        // A request that ends after `close` must not overwrite what a newer `Conversation` has stored.
+        if (!this.#isClosed) {
+            this.#store("runnel-replies", this.pendingReplies);
+            this.#store("runnel-stops", [...this.#owedStops]);
+        }
+        this.#tellStatus();
+    }
+    #store(kind, items) {
+        try {
+            this.#options.storage?.setItem(`${kind} ${this.#url}`, JSON.stringify(items));
+        }
+        catch (error) {
+            // A full storage must not keep anything from being sent.
+            console.warn("runnel: a reload would lose what is pending:", error);
+        }
+    }
+    #repeatStops() {
+        for (const id of [...this.#owedStops]) {
+            const turn = this.turns.find((turn) => turn.id === id);
+            if (turn && UNFINISHED.includes(turn.status) && !turn.stopping)
+                this.#stopAgain(id);
+            else if (this.#owedStops.delete(id))
+                this.#saveClicks();
+        }
+    }
+    /** Unlike `stop`, this is no new click, so it overrules nothing. */
+    #stopAgain(id) {
+        const made = this.#post("stop", id, JSON.stringify({ id }), (status) => status === 204);
+        this.#stops.set(id, made.catch(() => { }));
+    }
     /** Replaces, adds or removes a pending message. */
     #setPending(id, message) {
         const put = message && !this.turns.some((turn) => turn.id === id) ? [message] : [];
@@ -266,21 +466,17 @@ export class Conversation {
         else
             this.pending = [...this.pending, ...put];
         // A request that ends after `close` must not overwrite what a newer `Conversation` has stored.
-        const storage = this.#isClosed && message && message.status !== "sending" ? undefined : this.#options.storage;
-        try {
-            const unsent = this.pending.filter(({ status }) => status !== "sent");
-            storage?.setItem(`runnel ${this.#url}`, JSON.stringify(unsent));
-        }
-        catch (error) {
-            // A full storage must not keep a message from being sent.
-            console.warn("runnel: a reload would lose the pending messages:", error);
-        }
+        const unsent = this.pending.filter(({ status }) => status !== "sent");
+        if (!this.#isClosed || !message || message.status === "sending")
+            this.#store("runnel", unsent);
         this.#tellStatus();
     }
     #setConnection(state) {
         if (this.#isClosed || this.connection === state)
             return;
         this.connection = state;
+        if (state === "closed")
+            this.#tabs?.close();
         this.#tellStatus();
     }
     /** It comes later, so that the callback never runs inside the constructor or breaks a request. */
@@ -288,11 +484,12 @@ export class Conversation {
         queueMicrotask(() => this.#options.onStatus?.());
     }
     async #watch(onError) {
+        let hasConnected = false;
         for (let failures = 0; !this.#isClosed; await pause(failures++)) {
             try {
                 let isRenewal = false;
                 for await (const events of this.#readEvents()) {
-                    failures = 0;
+                    [failures, hasConnected] = [0, true];
                     isRenewal = events[events.length - 1]?.type === "reconnect";
                     const before = this.turns;
                     this.turns = events.reduce(applyEvent, before);
@@ -310,6 +507,9 @@ export class Conversation {
                     for (const { id, status } of this.pending)
                         if ((isNew && status === "sent") || this.turns.some((turn) => turn.id === id))
                             this.discard(id);
+                    this.#replies.settle(this.turns, isNew);
+                    if (isNew)
+                        this.#repeatStops();
                     if (this.turns !== before)
                         this.#onChange(this.turns);
                     if (mustYieldConnection(this.#url))
@@ -323,7 +523,9 @@ export class Conversation {
             catch (error) {
                 if (this.#isClosed)
                     return;
-                this.#setConnection(error instanceof HttpError && error.isFinal ? "closed" : "connecting");
+                // The routes were there before, so a 404 is that of a proxy which has no server for the moment.
+                const isFinal = error instanceof HttpError && error.isFinal && !(hasConnected && error.status === 404);
+                this.#setConnection(isFinal ? "closed" : "connecting");
                 onError(error);
                 if (this.#isClosed)
                     return;
@@ -374,22 +576,12 @@ export class Conversation {
         this.#lastRequest = made.catch(() => { }).then(() => earlier);
         return made;
     }
-    /** `isReceipt` tells the route's own answer from another success, such as a login page after a redirect. */
     async #post(route, id, body, isReceipt) {
         const request = `${route} ${id}`;
-        const init = { method: "POST", headers: { "Content-Type": "application/json" }, body };
-        const uploadMs = Math.floor(new TextEncoder().encode(body).length / SLOWEST_BYTES_PER_MS);
-        const deadline = performance.now() + REPEAT_FOR_MS + uploadMs;
+        const deadline = performance.now() + REPEAT_FOR_MS + uploadMsOf(body);
         for (let failures = 0;; await pause(failures++)) {
             try {
-                const signal = AbortSignal.timeout(SILENCE_MS + uploadMs);
-                const response = await this.#request(route, { ...init, signal });
-                if (!isReceipt(response.status, await response.text())) {
-                    // A 202 is the route's own, so its body was cut short or changed on the way.
-                    if (response.status === 202)
-                        throw new Error("the server's receipt could not be read");
-                    throw new HttpError(response.status, notFromRoutes(response));
-                }
+                await this.#attempt(route, body, isReceipt);
                 this.#inDoubt.delete(request);
                 return;
             }
@@ -402,6 +594,35 @@ export class Conversation {
                     throw this.#inDoubt.has(request) ? new UnknownOutcome(id, error) : error;
                 await sleep(retryAfterOf(error));
             }
+        }
+    }
+    /** A message that is held up must not let the wait time out, but an earlier stop of its turn comes first. */
+    #postReply({ id, name, value }, signal, onLeaving) {
+        return this.#inOrder(0, async () => {
+            await this.#stops.get(id);
+            signal.throwIfAborted();
+            onLeaving();
+            await this.#attempt("reply", JSON.stringify({ id, name, value }), (status) => status === 204, signal);
+        });
+    }
+    async #attempt(route, body, isReceipt, withdrawal) {
+        const timeout = AbortSignal.timeout(SILENCE_MS + uploadMsOf(body));
+        const attempt = new AbortController();
+        for (const signal of [timeout, withdrawal])
+            signal?.addEventListener("abort", () => attempt.abort(signal.reason), { signal: attempt.signal });
+        try {
+            const headers = { "Content-Type": "application/json" };
+            const response = await this.#request(route, { method: "POST", headers, body, signal: attempt.signal });
+            if (isReceipt(response.status, await response.text()))
+                return;
+            // A 202 is the route's own, so its body was cut short or changed on the way.
+            if (response.status === 202)
+                throw new Error("the server's receipt could not be read");
+            throw new HttpError(response.status, notFromRoutes(response));
+        }
+        finally {
+            // This also keeps `timeout` from being collected before it has fired.
+            attempt.abort(timeout.reason);
         }
     }
     async #request(route, init) {
@@ -434,6 +655,25 @@ async function shownOrAfter(ms) {
         setTimeout(resolve, ms);
     });
     waiting.abort();
+}
+function keyOf({ cursor, name }) {
+    return `${cursor} ${name}`;
+}
+function mayHaveArrived(reply) {
+    return reply?.status === "sending" || reply?.status === "unknown" || reply?.status === "sent";
+}
+function isUndecided(reply) {
+    return reply?.status === "unsent" || mayHaveArrived(reply);
+}
+/** As on the server, the order of an object's fields does not matter. */
+function isSameJson(one, other) {
+    const sorted = (_, value) => value?.constructor === Object
+        ? Object.fromEntries(Object.entries(value).sort(([a], [b]) => (a < b ? -1 : 1)))
+        : value;
+    return JSON.stringify(one, sorted) === JSON.stringify(other, sorted);
+}
+function uploadMsOf(body) {
+    return Math.floor(new TextEncoder().encode(body).length / SLOWEST_BYTES_PER_MS);
 }
 function notFromRoutes({ url }) {
     return `the answer from ${url || "the server"} is not the conversation's, and may be a login page`;
