@@ -31,6 +31,7 @@ When you add an entry, add one line for it to the list where it belongs.
 - [1641](1641-the-storm-of-handshakes-was-a-flood-of-pings.md) A flood of pings before `Hello`, and no worker, silenced a node in a storm of handshakes.
 - [1441](1441-the-number-of-workers-follows-the-load.md) How workers share sockets, why they wait in order to batch, and what that costs at ordinary loads.
 - [3380](3380-the-gate-of-formats.md) An upgrade first requires its format of every folder, and only then activates it.
+- [3381](3381-a-disk-s-life-cycle.md) One state machine without IO decides whether a node keeps, sets aside or deletes its data.
 - [007](007-the-baseline.md) The first commit that ran the main benchmark, and its figures before any tuning.
 - [191](191-suspensions-that-outrank-and-count.md): An operator's suspension outranks the holder, and a name that is suspended before its first send counts as a channel.
 

@@ -4,9 +4,11 @@
 //!
 //! - `worker`: some shards, with their connections, disk jobs and output.
 //! - `node`: the workers, with heartbeats, witnesses, the clock and checkpoints.
+//! - [`life_cycle`]: whether a node keeps, sets aside or deletes its data when its broker ends.
 //! - [`offline`]: the replicas of a stopped node, for backups and restores.
 
 mod driver;
+pub mod life_cycle;
 mod node;
 pub mod offline;
 mod worker;

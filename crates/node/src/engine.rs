@@ -14,6 +14,7 @@ use std::sync::{Arc, LazyLock};
 use std::time::{Duration, Instant};
 
 use crossbeam_channel::{Receiver, Sender, unbounded};
+use runnel_engine::life_cycle::LifeCycle;
 use runnel_engine::{Distrusted, Driver, Node, Start};
 use runnel_model::read_queue::Ticket;
 use runnel_model::storage::{Job, Mark};
@@ -130,7 +131,7 @@ pub fn run(
     cluster: Cluster,
     disk_id: u64,
     listener: TcpListener,
-    (folder, damage_watch): (&Folder, DamageWatch),
+    (folder, damage_watch, life): (&Folder, DamageWatch, &LifeCycle),
     membership: &mut Membership,
     stop: &AtomicBool,
 ) -> Result<(), Error> {
@@ -151,7 +152,8 @@ pub fn run(
     limits.http_address = config.http_address.clone();
     let places = folder.places();
     (limits.place, limits.first_place) = (places.present, places.first);
-    limits.waits_when_alone = membership.waits_when_alone;
+    // A cluster that has only just been founded cannot have grown.
+    limits.waits_when_alone = !config.runs_alone() && !life.is_new();
     let start = Start {
         config: limits,
         cluster,
@@ -167,8 +169,8 @@ pub fn run(
     })?;
     config.vitals.set_ledger(broker.ledger().clone());
     broker.set_index_doubted(folder.is_marked_damaged()?);
-    broker.count_earlier_damage(membership.damage_found);
-    if let Some(proven) = membership.proven_mark {
+    broker.count_earlier_damage(life.damage_found());
+    if let Some(proven) = life.proven_mark() {
         broker.succeed(proven);
     }
     damage_watch.mark_replicas(&mut broker);

@@ -15,11 +15,10 @@ use std::time::{Duration, Instant};
 
 use crossbeam_channel::{Receiver, Sender};
 use parking_lot::Mutex;
-use runnel_cluster::peer::CopyEnd;
 use runnel_engine::Node;
+use runnel_engine::life_cycle::CopyQuestion;
 use runnel_model::ids::SpaceId;
 use runnel_model::storage::{Done, Job};
-use runnel_proto::wire::Cluster;
 use runnel_store::Error;
 
 const SEARCH_EVERY: Duration = Duration::from_secs(1);
@@ -77,29 +76,23 @@ impl KeptDamage {
         self.0.lock().avoided.contains(&work)
     }
 
-    /// Takes the news that other nodes have all that a [`Search`] has asked for.
+    /// Takes the news that other nodes have all that a [`CopyQuestion`] has asked for.
     pub fn found_other_copies(&self) {
         self.0.lock().has_other_copies = true;
     }
 }
 
-/// A request to look for other copies of this node's shards.
-pub struct Search {
-    pub cluster: Cluster,
-    pub applied: Vec<CopyEnd>,
-}
-
 /// Decides when one broker that avoids some work is to end.
 pub struct DamageWatch {
     pub damage: KeptDamage,
-    searches: Sender<Search>,
+    searches: Sender<CopyQuestion>,
     searched_at: Instant,
     waiting_since: Option<Instant>,
 }
 
 impl DamageWatch {
     /// The searches end when the watch is dropped.
-    pub fn new(damage: KeptDamage) -> (DamageWatch, Receiver<Search>) {
+    pub fn new(damage: KeptDamage) -> (DamageWatch, Receiver<CopyQuestion>) {
         damage.0.lock().has_other_copies = false;
         let (searches, to_search) = crossbeam_channel::bounded(0);
         (DamageWatch { damage, searches, searched_at: Instant::now(), waiting_since: None }, to_search)
@@ -137,9 +130,12 @@ impl DamageWatch {
         if now >= self.searched_at + SEARCH_EVERY {
             self.searched_at = now;
             // It is dropped while the last search is still under way.
-            _ = self
-                .searches
-                .try_send(Search { cluster: broker.cluster().clone(), applied: broker.applied_copies() });
+            _ = self.searches.try_send(CopyQuestion {
+                cluster: broker.cluster().clone(),
+                node: broker.view().node,
+                wanted: 1,
+                applied: broker.applied_copies(),
+            });
         }
         Ok(())
     }

@@ -9,13 +9,12 @@ use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::{Duration, Instant};
 
 use crossbeam_channel::{Receiver, Sender};
-use runnel_cluster::control::REPLICAS;
-use runnel_cluster::identity::{Relation, Superseded};
-use runnel_cluster::peer::{CopyEnd, Item, Kind};
-use runnel_cluster::witness::Proof;
+use runnel_cluster::identity::Relation;
+use runnel_cluster::peer::{Item, Kind};
 use runnel_engine::Node;
+use runnel_engine::life_cycle::{Run, can_rebuild};
 use runnel_proto::NodeId;
-use runnel_proto::wire::{Cluster, Shard};
+use runnel_proto::wire::Cluster;
 
 use crate::greeting::Greeting;
 use crate::{Config, Error, versions};
@@ -35,29 +34,8 @@ pub struct Membership<'a> {
     /// The format with which that thread is known to have stamped the folder.
     pub stamp: Arc<AtomicU32>,
     stamp_asked_at: Instant,
-    pub has_served: bool,
-    /// The node has been a member while this process ran, so a removal is meant for it and not for a predecessor.
-    pub was_member: bool,
-    /// When the node was removed, if it has heard of that.
-    pub removed_at: Option<Instant>,
-    /// A broker has run on the disk, so that was fit to be opened.
-    pub has_run: bool,
-    /// How often this process has found damage before this broker.
-    pub damage_found: u64,
-    /// The last epoch in which it has served as a member.
-    served_epoch: Option<u64>,
-    /// It has been removed, while it ran on this very disk. One that has not served may be a copy that somebody
-    /// keeps, and a salvage removes nodes whose data no other has.
-    pub is_data_spare: bool,
-    /// If the disk knows of no other member, it serves only once an operator has vouched for it.
-    pub waits_when_alone: bool,
-    /// The [`Node::proven_mark`] of the broker that ended last, for the one that starts next.
-    pub proven_mark: Option<Proof>,
-    /// Why that broker had to stop for good, if it had, and whether it had any replica.
-    pub superseded: Option<Superseded>,
-    pub has_replicas: bool,
-    /// Its [`Node::applied_copies`].
-    pub applied: Vec<CopyEnd>,
+    run: &'a mut Run,
+    process_began: Instant,
     in_touch_at: Instant,
     zone_asked_at: Instant,
     /// The answer to the question that is under way, and how many there have been.
@@ -72,9 +50,11 @@ impl<'a> Membership<'a> {
         own_ip: IpAddr,
         latest: Cluster,
         to_remember: Sender<Cluster>,
+        run: &'a mut Run,
+        process_began: Instant,
     ) -> Membership<'a> {
         let (in_touch_at, zone_asked_at) = (Instant::now(), Instant::now());
-        let (has_served, asking, asked) = (false, None, 0);
+        let (asking, asked) = (None, 0);
         Membership {
             config,
             node,
@@ -83,18 +63,8 @@ impl<'a> Membership<'a> {
             stamp_asked_at: in_touch_at,
             latest,
             to_remember,
-            has_served,
-            was_member: false,
-            removed_at: None,
-            has_run: false,
-            damage_found: 0,
-            served_epoch: None,
-            is_data_spare: false,
-            waits_when_alone: true,
-            proven_mark: None,
-            superseded: None,
-            has_replicas: true,
-            applied: Vec::new(),
+            run,
+            process_began,
             in_touch_at,
             zone_asked_at,
             asking,
@@ -107,26 +77,24 @@ impl<'a> Membership<'a> {
         if let Some(required) = broker.unreadable_format() {
             return Err(Error::Outdated { required, newest: self.config.newest_format() });
         }
-        self.has_served |= broker.serves();
-        if self.has_served && (has_links || broker.cluster().members.len() == 1) {
+        if (self.run.has_served() || broker.serves()) && (has_links || broker.cluster().members.len() == 1) {
             self.in_touch_at = now;
         }
         self.ask_around(broker, now);
         self.remember(broker);
         self.keep_stamp(broker, now);
+        self.run.observe(broker, now - self.process_began);
         if broker.is_removed() {
-            self.removed_at = broker.time_since_removal().and_then(|since| now.checked_sub(since));
-            self.is_data_spare =
-                broker.has_handed_all_over() && self.served_epoch == Some(broker.cluster().epoch);
             return Err(Error::Removed(self.node));
-        }
-        if broker.serves() {
-            self.served_epoch = Some(broker.cluster().epoch);
         }
         let zone = &self.config.zone;
         let has_other_zone = broker.cluster().member(self.node).is_some_and(|member| member.zone != *zone);
         // A node that does not serve yet may go by an old description.
-        if has_other_zone && !zone.is_empty() && self.has_served && now >= self.zone_asked_at + ASK_AGAIN {
+        if has_other_zone
+            && !zone.is_empty()
+            && self.run.has_served()
+            && now >= self.zone_asked_at + ASK_AGAIN
+        {
             self.zone_asked_at = now;
             broker.ask_for_zone(zone.clone());
         }
@@ -136,15 +104,7 @@ impl<'a> Membership<'a> {
     /// Takes from a broker that has ended what the next one, or the process, must know.
     pub fn broker_ended(&mut self, broker: &Node) {
         self.remember(broker);
-        self.has_served |= broker.serves();
-        (self.proven_mark, self.superseded) = (broker.proven_mark(), broker.superseded().cloned());
-        self.applied = broker.applied_copies();
-        (self.has_replicas, self.has_run) = (broker.has_replicas(), true);
-    }
-
-    /// Lets the thread that writes to the folder end, and gives the newest description.
-    pub fn end(self) -> Cluster {
-        self.latest
+        self.run.end(broker);
     }
 
     /// The log has every description, but the log may be what is damaged.
@@ -178,7 +138,9 @@ impl<'a> Membership<'a> {
             Some(Ok(Greeting { node, cluster: Some(cluster), is_current, .. }))
                 if broker.meet(NodeId(node), &(&cluster).into(), Default::default()) == Relation::Peer =>
             {
-                self.was_member |= is_current && cluster.member(self.node).is_some();
+                if is_current && cluster.member(self.node).is_some() {
+                    self.run.confirm_membership();
+                }
                 broker.handle_peer(NodeId(node), Item { kind: Some(Kind::Cluster(cluster)) });
             }
             _ => {}
@@ -205,13 +167,4 @@ impl<'a> Membership<'a> {
         self.asking = std::thread::Builder::new().name("ask".into()).spawn(ask).is_ok().then_some(answer);
         self.asked += 1;
     }
-}
-
-/// Whether two other nodes have all that this one has. A cluster that has only just grown may not be there yet.
-pub fn can_rebuild(cluster: &Cluster, node: NodeId) -> bool {
-    let is_safe = |shard: &Shard| {
-        let settled = shard.all_node_ids().filter(|other| !shard.joining.contains(&other.0));
-        shard.joining.contains(&node.0) || settled.count() >= REPLICAS
-    };
-    cluster.members.len() >= REPLICAS && cluster.shards_on(node).all(is_safe)
 }

@@ -29,6 +29,11 @@ impl Cluster {
         self.required_format.max(FIRST_ROLLING_FORMAT)
     }
 
+    /// The member that has an address.
+    pub fn member_at(&self, address: &str) -> Option<NodeId> {
+        self.members.iter().find(|member| member.address == address).map(|member| NodeId(member.id))
+    }
+
     /// Whether an operator has asked that the nodes of this member's zone do not lead.
     pub fn is_in_drained_zone(&self, node: NodeId) -> bool {
         self.drained_zones.iter().any(|zone| self.member(node).is_some_and(|member| member.zone == *zone))

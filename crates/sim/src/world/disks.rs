@@ -4,6 +4,7 @@
 
 use std::time::Duration;
 
+use runnel_engine::life_cycle::Ending;
 use runnel_model::read_queue::Ticket;
 use runnel_model::storage::{Done, Job};
 use runnel_proto::NodeId;
@@ -282,7 +283,7 @@ impl World {
             } else {
                 "distrusted_by_store"
             });
-            return self.rescue_disk(id, why);
+            return self.broker_ended(id, Ending::Damaged(why.clone()));
         }
         tracing::info!(node = id.0, at = ?self.now, ?work, %error, "stops");
         let trap = self.node(id).trap.take_if(|trap| trap.work == work);

@@ -7,6 +7,7 @@ use std::time::Duration;
 use bytes::BytesMut;
 use runnel_cluster::peer::Item;
 use runnel_engine::Start;
+use runnel_engine::life_cycle::{Ending, LifeCycle};
 use runnel_model::config::{Boot, Config};
 use runnel_model::ids::ConnectionId;
 use runnel_model::storage::{Done, Mark};
@@ -72,6 +73,8 @@ pub struct Node {
     /// The id that the drive got when it was empty.
     pub disk: u64,
     pub process: Option<Box<Process>>,
+    /// That of its latest process, which outlasts that one's brokers.
+    pub life: Option<LifeCycle>,
     /// Without power it does not even refuse connections.
     pub has_power: bool,
     /// How often its machine has come back from a loss of power.
@@ -162,6 +165,7 @@ impl Node {
             drive: Drive::new(chance.number()),
             disk: chance.number(),
             process: None,
+            life: None,
             has_power: true,
             reboots: 0,
             starts: 0,
@@ -263,7 +267,14 @@ impl World {
         if self.process(id).is_some() || self.node(id).presence != Presence::Present {
             return;
         }
+        self.start_broker(id, LifeCycle::new(self.address_of(id), true));
+    }
+
+    /// Starts the first broker of a process, or its next.
+    pub(super) fn start_broker(&mut self, id: NodeId, life: LifeCycle) {
         let _span = tracing::info_span!("node", id = id.0, at = ?self.now).entered();
+        let proven = life.proven_mark();
+        self.node(id).life = Some(life);
         self.note_end_of_stop(id);
         if !std::mem::replace(&mut self.node(id).has_power, true) {
             self.node(id).reboots += 1;
@@ -293,14 +304,15 @@ impl World {
         let boot = Some(Boot { id: u64::from(id.0) << 32 | self.node(id).reboots, uptime_at_zero: started });
         let start =
             Start { config, cluster, node: id, disk, seed: self.chance.number(), now: Instant::ZERO, boot };
-        let broker = match runnel_engine::Node::start(start, recovered) {
+        let mut broker = match runnel_engine::Node::start(start, recovered) {
             Ok(broker) => broker,
             Err(runnel_shard::StartError::Unreadable(what)) => panic!("node {id} can't read {what}"),
             Err(runnel_shard::StartError::Distrusted(why)) => {
                 self.coverage.reach("distrusted_at_recovery");
-                return self.set_aside(id, &why);
+                return self.broker_ended(id, Ending::Distrusted(why));
             }
         };
+        proven.into_iter().for_each(|proven| broker.succeed(proven));
         let process = ProcessId(self.chance.number());
         let (heard, inbox, threads, syncs, dismissed, turn_at) = Default::default();
         self.node(id).process = Some(Box::new(Process {
@@ -470,7 +482,7 @@ impl World {
         if stepped.is_err() {
             let why = broker.distrust().expect("a step fails for no other reason").to_owned();
             self.coverage.reach("distrusted_by_witness");
-            return self.set_aside(id, &why);
+            return self.broker_ended(id, Ending::Distrusted(why));
         }
         if milestones(broker) != before {
             self.news.push_back(News::Milestone(id));

@@ -4,9 +4,9 @@ use std::time::Duration;
 
 use runnel_sim::{
     AIMED_DAMAGE, Allowance, CHANGING, COLD, CROWDED, CROWDED_STORMS, DAMAGED_AGAIN, DAMAGING, EFFECTS,
-    ERASING, LASTING, LEAPS_AND_RESTARTS, LOW_LIMITS, MANY_BAD_DISKS, MORE_LASTING, ONE_WORKER, OVERLAPPING,
-    POOLED, RESTORING, SECOND_FAULTS, SLOW_LINKS, SPLITTING, STREAMING, UNREACHABLE, UPGRADING, simulate,
-    simulate_all, simulate_lasting,
+    ERASING, LAST_COPIES, LASTING, LEAPS_AND_RESTARTS, LOW_LIMITS, MANY_BAD_DISKS, MORE_LASTING, ONE_WORKER,
+    OVERLAPPING, POOLED, RESTORING, SECOND_FAULTS, SLOW_LINKS, SPLITTING, STREAMING, UNREACHABLE, UPGRADING,
+    simulate, simulate_all, simulate_lasting,
 };
 
 /// Each of these once failed, but takes another course now and no longer meets its bug. Journal entry 188 names the
@@ -163,6 +163,13 @@ fn seeds_with_overlapping_faults_keep_every_promise() {
 fn seeds_with_damage_at_headers_and_at_the_end_of_the_log_keep_every_promise() {
     let campaign = simulate_all(std::slice::from_ref(&(AIMED_DAMAGE..AIMED_DAMAGE + 60)));
     assert!(campaign.failures.is_empty(), "{:#?}", campaign.failures);
+}
+
+#[test]
+fn seeds_whose_damaged_nodes_keep_their_last_copies_keep_every_promise() {
+    let campaign = simulate_all(std::slice::from_ref(&(LAST_COPIES..LAST_COPIES + 60)));
+    assert!(campaign.failures.is_empty(), "{:#?}", campaign.failures);
+    assert!(campaign.coverage.count("life cycle: last copies are kept") > 0);
 }
 
 #[test]
