@@ -168,6 +168,8 @@ When you add an entry, add one line for it to the list where it belongs.
 - [106](106-a-member-s-room.md) How a worker's capacity is counted across shards, and how it learns that a loan has ended.
 - [116](116-what-a-loan-costs.md) Where the CPU and the latency of a loan went.
 - [138](138-a-deadline-that-runs-on.md) A loan's deadline keeps running through reconnects and failovers.
+- [3440](3440-a-death-never-parks.md) A death only backs off, and a poison message shows itself by dying at the same point each time.
+- [3441](3441-other-groups-of-a-topic-of-turns.md) A second group changes neither turns nor their alerts.
 
 ## Clients
 

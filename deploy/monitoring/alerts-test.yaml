@@ -305,6 +305,18 @@ tests:
           - exp_labels: { severity: warning, topic: chat }
             exp_annotations: { summary: "Parked channels in chat: 3" }
 
+  - name: a short crash loop wakes nobody
+    interval: 1m
+    input_series:
+      - { series: 'runnel_crash_looping_channels{instance="a",topic="chat"}', values: 0 1 0x7 1x9 }
+    alert_rule_test:
+      - { alertname: RunnelChannelsCrashLooping, eval_time: 1m }
+      - alertname: RunnelChannelsCrashLooping
+        eval_time: 14m
+        exp_alerts:
+          - exp_labels: { severity: warning, topic: chat }
+            exp_annotations: { summary: "Channels in chat whose workers keep dying: 1" }
+
   - name: what is unread for being suspended wakes nobody, and hides no backlog
     interval: 1m
     input_series:
@@ -322,24 +334,26 @@ tests:
   - name: only a topic that needs a pool misses its members
     interval: 1m
     input_series:
-      - { series: 'runnel_pool_members{instance="a",topic="turns"}', values: 0x20 }
-      - { series: 'runnel_pool_members{instance="b",topic="turns"}', values: 2x9 0x10 }
+      - { series: 'runnel_pool_members{instance="a",topic="turns",group="default"}', values: 0x20 }
+      - { series: 'runnel_pool_members{instance="b",topic="turns",group="default"}', values: 2x9 0x10 }
+      - { series: 'runnel_pool_members{instance="b",topic="turns",group="billing"}', values: 3x20 }
+      - { series: 'runnel_pool_members{instance="b",topic="turns",group="audit"}', values: 0x20 }
       - { series: 'runnel_due_turns{instance="a",topic="turns"}', values: 1x20 }
-      - { series: 'runnel_pool_members{instance="a",topic="jobs"}', values: 1x9 0x10 }
+      - { series: 'runnel_pool_members{instance="a",topic="jobs",group="default"}', values: 1x9 0x10 }
       - { series: 'runnel_oldest_due_age_seconds{instance="a",topic="jobs"}', values: 5x20 }
-      - { series: 'runnel_pool_members{instance="a",topic="done"}', values: 1x9 0x10 }
+      - { series: 'runnel_pool_members{instance="a",topic="done",group="default"}', values: 1x9 0x10 }
       - { series: 'runnel_oldest_due_age_seconds{instance="a",topic="done"}', values: 0x20 }
-      - { series: 'runnel_pool_members{instance="a",topic="held"}', values: 0x20 }
+      - { series: 'runnel_pool_members{instance="a",topic="held",group="default"}', values: 0x20 }
       - { series: 'runnel_oldest_due_age_seconds{instance="a",topic="held"}', values: 5x20 }
     alert_rule_test:
       - { alertname: RunnelPoolWithoutMembers, eval_time: 11m }
       - alertname: RunnelPoolWithoutMembers
         eval_time: 13m
         exp_alerts:
-          - exp_labels: { severity: critical, topic: turns }
-            exp_annotations: { summary: "turns has work, and no worker" }
-          - exp_labels: { severity: critical, topic: jobs }
-            exp_annotations: { summary: "jobs has work, and no worker" }
+          - exp_labels: { severity: critical, topic: turns, group: default }
+            exp_annotations: { summary: "turns has work, and no worker in the group default" }
+          - exp_labels: { severity: critical, topic: jobs, group: default }
+            exp_annotations: { summary: "jobs has work, and no worker in the group default" }
 
   - name: full pools, slow first tokens and ending certificates
     interval: 1m

@@ -157,6 +157,13 @@ groups:
         annotations:
           summary: "Parked channels in {{ $labels.topic }}: {{ $value }}"
 
+      - alert: RunnelChannelsCrashLooping
+        expr: sum by (job, topic) (runnel_crash_looping_channels) > 0
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: "Channels in {{ $labels.topic }} whose workers keep dying: {{ $value }}"
+
       - alert: RunnelUnreadTooLong
         expr: max by (job, topic) (runnel_oldest_due_age_seconds) > 3600
         for: 5m
@@ -171,13 +178,13 @@ groups:
         annotations:
           summary: "The certificate of {{ $labels.instance }} ends within 14 days. Run `runnel certs renew`"
 
-      # A topic needs a pool if it has turns to answer, or has a backlog and has had a pool in the last day.
+      # A group needs a pool if it has turns to answer, or has had a pool in the last day and its topic has a backlog.
       - alert: RunnelPoolWithoutMembers
-        expr: max by (job, topic) (runnel_pool_members) == 0 and (sum by (job, topic) (runnel_due_turns) > 0 or max by (job, topic) (runnel_oldest_due_age_seconds * max_over_time(runnel_pool_members[1d])) > 0)
+        expr: max by (job, topic, group) (runnel_pool_members) == 0 and (max by (job, topic, group) (runnel_pool_members{group="default"}) and on (job, topic) runnel_due_turns > 0 or max by (job, topic, group) (max_over_time(runnel_pool_members[1d])) > 0 and on (job, topic) runnel_oldest_due_age_seconds > 0)
         for: 2m
         labels: { severity: critical }
         annotations:
-          summary: "{{ $labels.topic }} has work, and no worker"
+          summary: "{{ $labels.topic }} has work, and no worker in the group {{ $labels.group }}"
 
       - alert: RunnelPoolFull
         expr: sum by (job, topic) (runnel_pool_queued_channels) > 0

@@ -1,4 +1,4 @@
-"""Attempts in a pool, against a real cluster: reasons, the deaths of workers, and isolated loans."""
+"""Attempts in a pool, against a real cluster: reasons, and the deaths of workers."""
 
 from __future__ import annotations
 
@@ -59,30 +59,6 @@ async def test_a_handler_s_exception_is_the_reason(client: runnel.Client, topic:
     await running
 
 
-async def test_channels_that_two_workers_died_with_are_lent_one_to_a_client(
-    cluster: Cluster, client: runnel.Client, topic: str
-) -> None:
-    for name in ("a", "b"):
-        await client.send(name, "hello", topic=topic)
-    for _ in range(2):
-        victim = await asyncio.create_subprocess_exec(
-            sys.executable, "-c", VICTIM, topic, env=cluster.environment()
-        )
-        await asyncio.wait_for(victim.wait(), PATIENCE)
-    async with client.join(topic=topic) as pool:
-        async with await asyncio.wait_for(anext(pool), PATIENCE) as first:
-            assert first.attempt >= 2
-            # The other channel is offered several times meanwhile.
-            await asyncio.sleep(1)
-            await client.send("fresh", "hello", topic=topic)
-            async with await asyncio.wait_for(anext(pool), PATIENCE) as fresh:
-                assert (fresh.channel, fresh.attempt) == ("fresh", 1)
-                await fresh.commit(await fresh.next())
-            await first.commit(await first.next())
-        async with await asyncio.wait_for(anext(pool), PATIENCE) as second:
-            assert {first.channel, second.channel} == {"a", "b"}
-
-
 @pytest.mark.parametrize("style", ["async with", "finally", "blocking"])
 async def test_a_handler_that_lets_go_of_its_loan_while_it_raises_has_made_an_attempt(
     style: str, client: runnel.Client, topic: str
@@ -133,16 +109,17 @@ async def lose_two_workers(cluster: Cluster, client: runnel.Client, topic: str) 
         await asyncio.sleep(1)
 
 
-async def test_an_overdue_isolated_channel_is_lent_beside_another(
+async def test_deaths_park_nothing_and_the_channels_go_on_side_by_side(
     cluster: Cluster, client: runnel.Client, topic: str
 ) -> None:
+    await client.admin.set_topic(topic, max_attempts=1)
     await lose_two_workers(cluster, client, topic)
     async with client.join(topic=topic, deadline=600) as pool:
         loans = [await asyncio.wait_for(anext(pool), PATIENCE) for _ in range(2)]
         assert {loan.channel for loan in loans} == {"a", "b"}
 
 
-async def test_a_message_that_blocks_its_server_for_a_while_is_parked(
+async def test_a_message_that_blocks_its_server_for_a_while_backs_off(
     client: runnel.Client, topic: str
 ) -> None:
     async def answer(_: Turn) -> AsyncIterator[str]:
@@ -155,7 +132,7 @@ async def test_a_message_that_blocks_its_server_for_a_while_is_parked(
     await turns.send("c", "poison")
     serving = asyncio.create_task(turns.serve(answer, deadline=1))
     end = time.monotonic() + 2 * PATIENCE
-    while (await turns.read("c"))[0]["status"] != "parked":
+    while (await turns.read("c"))[0]["status"] != "postponed":
         assert time.monotonic() < end
         await asyncio.sleep(0.1)
     serving.cancel()
@@ -320,37 +297,36 @@ async def test_a_handler_that_releases_its_loan_in_an_except_block_need_not_retu
     await running
 
 
-async def test_a_server_that_wakes_to_a_new_leader_ends_no_parking(tmp_path: Path) -> None:
+async def test_a_server_that_wakes_to_a_new_leader_takes_no_freeze_back(tmp_path: Path) -> None:
     """It learns of the failover, and opens the shard, before any of its timers has run."""
-    last_attempts = 0
+    failures: list[int] = []
 
-    async def answer(_: Turn) -> AsyncIterator[str]:
-        nonlocal last_attempts
-        time.sleep(2)
-        # A leader that stalls counts no freeze.
-        inspect = [PROGRAM, "channel", "inspect", "c", "--topic", "turns"]
-        if b"parked" in subprocess.check_output(inspect, env=cluster.environment()).lower():
-            last_attempts += 1
-            cluster.signal(leader, signal.SIGSTOP)
-            time.sleep(3)
+    async def answer(turn: Turn) -> AsyncIterator[str]:
+        failures.append(turn.failures)
+        if "SIGSTOP" not in signals:
+            time.sleep(2)
+            # A leader that stalls counts no freeze.
+            inspect = [PROGRAM, "channel", "inspect", "c", "--topic", "turns"]
+            if b"worker died" in subprocess.check_output(inspect, env=cluster.environment()):
+                signals.append("SIGSTOP")
+                cluster.signal(leader, signal.SIGSTOP)
+                time.sleep(3)
+                failures.clear()
         await asyncio.Event().wait()
         yield ""
 
-    async def is_parked() -> bool:
-        return (await turns.read("c"))[0]["status"] == "parked"
-
+    signals: list[str] = []
     with Cluster(tmp_path, shards=1) as cluster:
         async with cluster.client() as client:
-            turns = await Turns.open(client, max_attempts=1)
-            await client.admin.set_topic("turns", backoff=0.05)
+            turns = await Turns.open(client)
             await turns.send("c", "poison")
             location = client.locate("c")
             assert location and location.leader
             leader = location.leader
             serving = asyncio.create_task(turns.serve(answer, deadline=1))
-            await until(is_parked)
+            await until(lambda: signals and failures)
             await asyncio.sleep(2)
-            assert (await is_parked(), last_attempts) == (True, 1)
+            assert (await client.inspect("c", topic="turns")).groups["default"].paused.attempts >= 1
             serving.cancel()
             await asyncio.wait([serving])
 

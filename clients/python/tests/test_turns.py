@@ -719,7 +719,7 @@ async def test_a_stop_that_comes_just_before_the_parking_lets_the_next_turn_run(
     await device.sees(await turns.send("c", "hang", id="first"), text="hang")
     server.cancel()
     await asyncio.wait([server])
-    # This holder stands for a worker that has died, and whose last attempt the broker has yet to count.
+    # This holder stands for a worker whose last `fail` the broker has yet to count.
     async with client.attach("c", topic=topic) as hold:
         await client.admin.set_topic(topic, max_attempts=2, backoff=0.01)
         await hold.next()
@@ -1531,14 +1531,17 @@ async def test_another_server_takes_over_many_turns(
             assert (turn["resumed"], writers_of(turn["text"])) == expected
 
 
-async def test_a_message_that_kills_servers_is_parked_until_an_operator_skips_it(
+async def test_a_message_that_kills_servers_backs_off_and_an_operator_skips_it(
     cluster: Cluster, client: runnel.Client, topic: str, turns: Turns, spawn: Spawn, device: Device
 ) -> None:
     await client.admin.set_topic(topic, backoff=0.05)
     script = Path(__file__).with_name("turns_server.py")
     await turns.send("c", {"crash": True}, id="poison")
     await turns.send("c", "hello", id="next")
-    for failures in range(4):
+    group = (await client.inspect("c", topic=topic)).groups["default"]
+    # A death comes as far into its loan as the last only if the machine is not too busy.
+    while group.paused.retry_at_ms < 1_000 * (time.time() + 14):
+        failures = group.paused.attempts
         victim = await asyncio.create_subprocess_exec(
             sys.executable, script, "victim", topic, env=cluster.environment()
         )
@@ -1547,9 +1550,10 @@ async def test_a_message_that_kills_servers_is_parked_until_an_operator_skips_it
         finally:
             with contextlib.suppress(ProcessLookupError):
                 victim.kill()
-    await device.sees("poison", status="parked", attempt=4)
-    assert [turn["status"] for turn in await turns.read("c")] == ["parked", "queued"]
-    group = (await client.inspect("c", topic=topic)).groups["default"]
+        await asyncio.sleep(1)
+        group = (await client.inspect("c", topic=topic)).groups["default"]
+    await device.sees("poison", status="postponed", until=group.paused.retry_at_ms)
+    assert [turn["status"] for turn in await turns.read("c")] == ["postponed", "queued"]
     assert "worker died" in group.failure_reason
 
     spawn(turns.serve(echo))

@@ -174,12 +174,12 @@ async def test_each_kind_of_response_has_its_ending(
     assert (len(puppet.calls[-1]["history"]), puppet.calls[-1]["turn"]["replies"]) == (2, {"w": None})
 
 
-async def test_a_message_that_always_silences_its_handler_is_parked(
+async def test_a_message_that_always_silences_its_handler_backs_off(
     cluster: Cluster, client: runnel.Client, topic: str, turns: Turns, device: Device, puppet: Puppet
 ) -> None:
     await client.admin.set_topic(topic, backoff=0.01)
     async with command(cluster, topic, puppet.url, "--max-silence=50ms"):
-        await device.sees(await turns.send("c", 9 * [[None]]), status="parked")
+        await device.sees(await turns.send("c", 20 * [[None]]), status="postponed")
     reason = (await client.inspect("c", topic=topic)).groups["default"].failure_reason
     assert reason and "the handler has died" in reason and "secret" not in reason
 
@@ -264,34 +264,6 @@ async def test_only_a_204_lets_a_request_in(
     assert [turn["id"] for turn in await turns.read("a&b")] == ["204"]
 
 
-@pytest.mark.parametrize(("status", "end"), [(200, "parked"), (500, "failed")])
-async def test_a_handler_s_death_parks_no_last_attempt_that_ran_beside_a_first(
-    status: int, end: str, cluster: Cluster, client: runnel.Client, topic: str
-) -> None:
-    turns, together = await Turns.open(client, topic, max_attempts=2), asyncio.Event()
-    names: list[str] = []
-
-    async def handle(request: web.BaseRequest) -> web.Response:
-        names.append(name := (await request.json())["conversation"])
-        is_done = name == "innocent" and together.is_set()
-        if name == "poison":
-            together.set()
-        elif len(names) == 2:
-            await turns.send("poison", "?")
-            await together.wait()
-        return web.Response(text=DONE if is_done else "", status=status if name == "poison" else 200)
-
-    async def ends() -> list[str]:
-        found = [(await turns.read(name))[0]["status"] for name in ("poison", "innocent")]
-        return [*found] if set(found) <= {"parked", "failed", "completed"} else []
-
-    async with RawTestServer(handle) as handler, command(cluster, topic, f"http://127.0.0.1:{handler.port}"):
-        await turns.send("innocent", "?")
-        await until(together.is_set)
-        await until(ends)
-        assert await ends() == [end, "completed"]
-
-
 async def test_a_handler_s_death_just_after_another_turn_s_answer_parks_nothing(
     cluster: Cluster, client: runnel.Client, topic: str
 ) -> None:
@@ -314,9 +286,8 @@ async def test_a_handler_s_death_just_after_another_turn_s_answer_parks_nothing(
         assert await end_of("innocent") == {"completed"}
 
 
-@pytest.mark.parametrize("end", ["parked", "stopped"])
-async def test_a_turn_that_waits_to_run_alone_holds_up_neither_its_stop_nor_new_turns(
-    end: str, cluster: Cluster, client: runnel.Client, topic: str
+async def test_a_turn_whose_responses_break_off_holds_up_neither_its_stop_nor_new_turns(
+    cluster: Cluster, client: runnel.Client, topic: str
 ) -> None:
     turns, may_end = await Turns.open(client, topic, max_attempts=1), asyncio.Event()
     names: list[str] = []
@@ -330,58 +301,22 @@ async def test_a_turn_that_waits_to_run_alone_holds_up_neither_its_stop_nor_new_
     async def has(name: str, status: str) -> bool:
         return (await turns.read(name))[0]["status"] == status
 
-    async def attempts() -> int:
-        return (await client.inspect("broken", topic=topic)).groups["default"].paused.attempts
-
     async with RawTestServer(handle) as handler, command(cluster, topic, f"http://127.0.0.1:{handler.port}"):
         await turns.send("sound", "?")
         await until(lambda: names)
         await turns.send("broken", "?", id="broken")
         try:
-            await until(attempts)
+            await until(lambda: has("broken", "postponed"))
             await turns.send("new", "?")
             await until(lambda: has("new", "completed"))
-            if end == "stopped":
-                await turns.stop("broken", id="broken")
-            else:
-                may_end.set()
-            await until(lambda: has("broken", end))
+            await turns.stop("broken", id="broken")
+            await until(lambda: has("broken", "stopped"))
         finally:
             may_end.set()
-        assert names.count("broken") == (2 if end == "parked" else 1)
+        assert names.count("sound") == 1
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only an attempt that runs alone can park it")
-async def test_a_last_attempt_that_fails_beside_a_sound_turn_drains_no_server(
-    cluster: Cluster, client: runnel.Client, topic: str
-) -> None:
-    turns, may_end = await Turns.open(client, topic, max_attempts=1), asyncio.Event()
-    names: list[str] = []
-
-    async def handle(request: web.BaseRequest) -> web.Response:
-        names.append(name := (await request.json())["conversation"])
-        if name == "sound":
-            await may_end.wait()
-        return web.Response(text="" if name == "broken" else DONE)
-
-    async def failure() -> runnel.Paused | None:
-        paused = (await client.inspect("broken", topic=topic)).groups["default"].paused
-        return paused if paused.attempts else None
-
-    async with RawTestServer(handle) as handler, command(cluster, topic, f"http://127.0.0.1:{handler.port}"):
-        await turns.send("sound", "?")
-        await until(lambda: names)
-        await turns.send("broken", "?")
-        try:
-            await until(failure)
-            paused = await failure()
-        finally:
-            may_end.set()
-        # Otherwise its next attempt drains a server.
-        assert paused and paused.parked
-
-
-async def test_a_handler_s_death_parks_only_a_turn_that_had_it_to_itself(
+async def test_a_handler_s_death_postpones_only_the_turn_that_keeps_causing_it(
     cluster: Cluster, client: runnel.Client, topic: str
 ) -> None:
     turns, together = await Turns.open(client, topic, max_attempts=1), asyncio.Event()
@@ -397,13 +332,13 @@ async def test_a_handler_s_death_parks_only_a_turn_that_had_it_to_itself(
 
     async def ends() -> list[str]:
         found = [(await turns.read(name))[0]["status"] for name in ("poison", "innocent")]
-        return [*found] if set(found) <= {"parked", "completed"} else []
+        return [*found] if set(found) <= {"postponed", "parked", "completed"} else []
 
     async with RawTestServer(handle) as handler, command(cluster, topic, f"http://127.0.0.1:{handler.port}"):
         for name in ("poison", "innocent"):
             await turns.send(name, "?")
         await until(ends)
-        assert await ends() == ["parked", "completed"]
+        assert await ends() == ["postponed", "completed"]
 
 
 @pytest.mark.parametrize("host", ["command", "fastapi"])

@@ -45,7 +45,6 @@ export class Call<K extends CallKind = CallKind> {
       salt: 0,
       previous: 0n,
       untaken: false,
-      sharedLoan: 0n,
       onBehalfOf: NOTHING,
       leaseCondition: undefined,
       timeout: 0,

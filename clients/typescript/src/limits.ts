@@ -58,7 +58,7 @@ export interface Terms {
   readonly keepsAlive: boolean;
 }
 
-// This option gains that a message which freezes workers is parked. Without it, one froze 13 servers in 50 s
+// This option gains that a message which freezes workers backs off. Without it, one froze 13 servers in 50 s
 // (journal 560). It is off because an ordinary worker may be silent while its handler is merely slow. Turn it
 // on only in code that extends every loan by itself.
 /** An option of `join` for turns alone. The caller promises to extend its loans, so an overrun shows a frozen process. */
@@ -143,7 +143,7 @@ export function failure(reason = "", round?: number): wire.Fail {
   if (typeof reason !== "string") throw new Refused("BAD_REQUEST", "a reason must be a string");
   const kept = Buffer.alloc(MAX_REASON_BYTES);
   const taken = round === undefined ? undefined : BigInt(integer("a round", round));
-  return { reason: kept.subarray(0, kept.write(reason)), round: taken, shared: false };
+  return { reason: kept.subarray(0, kept.write(reason)), round: taken, handlerDied: false };
 }
 
 /** The name of a topic or a group. */

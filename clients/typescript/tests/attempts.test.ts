@@ -1,4 +1,4 @@
-/** Attempts in a pool, against a real cluster: reasons, skips, the deaths of workers, and isolated loans. */
+/** Attempts in a pool, against a real cluster: reasons, skips, and the deaths of workers. */
 
 import { deepEqual, equal, rejects } from "node:assert/strict";
 import { execFileSync, spawn } from "node:child_process";
@@ -159,27 +159,6 @@ for (const way of ["commit", "suspend"]) {
   });
 }
 
-test("channels that two workers died with are lent one to a client", async () => {
-  const topic = `attempts-${randomUUID()}`;
-  await client.admin.createTopic(topic, { backoff: 50 });
-  for (const name of ["a", "b"]) await client.send(name, "hello", { topic });
-  await loseWorker(topic);
-  await loseWorker(topic);
-  await using pool = client.join({ topic });
-  const loans = pool.loans();
-  const next = async () => (await loans.next()).value as Loan;
-  const first = await next();
-  // The other channel is offered several times meanwhile.
-  await sleep(1_000);
-  await client.send("fresh", "hello", { topic });
-  await using fresh = await next();
-  deepEqual([fresh.channel, fresh.attempt], ["fresh", 1]);
-  await first.commit(await first.next());
-  first.release();
-  await using second = await next();
-  deepEqual([first.channel, second.channel].sort(), ["a", "b"]);
-});
-
 test("a watcher sees that a conversation is parked, and that its turn fails when it is skipped", async () => {
   const topic = `attempts-${randomUUID()}`;
   const turns = await Turns.open<string>(client, { topic, maxAttempts: 1 });
@@ -210,9 +189,9 @@ test("a watcher sees that a conversation is parked, and that its turn fails when
   await Promise.all(running);
 });
 
-test("an overdue isolated channel is lent beside another", async () => {
+test("deaths park nothing, and the channels go on side by side", async () => {
   const topic = `attempts-${randomUUID()}`;
-  await client.admin.createTopic(topic, { backoff: 50 });
+  await client.admin.createTopic(topic, { backoff: 50, maxAttempts: 1 });
   for (const name of ["a", "b"]) await client.send(name, "hello", { topic });
   await loseWorker(topic);
   await loseWorker(topic);
@@ -223,7 +202,7 @@ test("an overdue isolated channel is lent beside another", async () => {
   deepEqual([first.channel, second.channel].sort(), ["a", "b"]);
 });
 
-test("a message that blocks its server for a while is parked", async () => {
+test("a message that blocks its server for a while backs off", async () => {
   const topic = `attempts-${randomUUID()}`;
   const turns = await Turns.open<string>(client, { topic, maxAttempts: 1 });
   await client.admin.setTopic(topic, { backoff: 50 });
@@ -236,7 +215,7 @@ test("a message that blocks its server for a while is parked", async () => {
   const end = new AbortController();
   const serving = turns.serve(answer, { deadline: 1_000, drain: 0, signal: end.signal });
   try {
-    await until(async () => (await turns.read("c"))[0]!.status === "parked");
+    await until(async () => (await turns.read("c"))[0]!.status === "postponed");
   } finally {
     end.abort();
     await serving;
@@ -271,7 +250,7 @@ test("a freeze stays counted when its server reconnects", async () => {
   equal(groups.get("default")!.paused.attempts >= 1, true);
 });
 
-test("a server that wakes to a new leader ends no parking", async () => {
+test("a server that wakes to a new leader takes no freeze back", async () => {
   await using own = await Cluster.start(["--shards", "1"]);
   await using server = own.client();
   const turns = await Turns.open<string>(server, { maxAttempts: 1 });
@@ -279,26 +258,27 @@ test("a server that wakes to a new leader ends no parking", async () => {
   await turns.send("c", "poison");
   const leader = (await server.inspect("c", { topic: "turns" })).location.leader!;
   const block = (millis: number) => Atomics.wait(new Int32Array(new SharedArrayBuffer(4)), 0, 0, millis);
-  let lastAttempts = 0;
+  let [hasStopped, hasResumed] = [false, false];
   async function* answer(turn: { signal: AbortSignal }) {
-    block(2_000);
+    hasResumed = hasStopped;
+    if (!hasStopped) block(2_000);
     // A leader that stalls counts no freeze.
-    const look = execFileSync(PROGRAM, ["channel", "inspect", "c", "--topic", "turns"], { env: own.env });
-    if (/parked/i.test(look.toString())) {
-      lastAttempts++;
+    const inspect = ["channel", "inspect", "c", "--topic", "turns"];
+    if (!hasStopped && /worker died/.test(execFileSync(PROGRAM, inspect, { env: own.env }).toString())) {
+      hasStopped = true;
       own.signal(leader, "SIGSTOP");
       block(3_000);
     }
     await sleep(600_000, undefined, { signal: turn.signal });
     yield "";
   }
-  const isParked = async () => (await turns.read("c"))[0]!.status === "parked";
   const end = new AbortController();
   const serving = turns.serve(answer, { deadline: 1_000, drain: 0, signal: end.signal });
   try {
-    await until(isParked);
+    await until(() => hasResumed);
     await sleep(2_000);
-    deepEqual([await isParked(), lastAttempts], [true, 1]);
+    const { groups } = await server.inspect("c", { topic: "turns" });
+    equal(groups.get("default")!.paused.attempts >= 1, true);
   } finally {
     end.abort();
     await serving;

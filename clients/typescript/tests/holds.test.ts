@@ -140,11 +140,6 @@ function offer(name: string, shard = 1, member = 1n): EventKind {
       channel: Buffer.from(name),
       token: 3n,
       offer: 5n,
-      isolated: false,
-      lastAttempt: false,
-      overdue: false,
-      solitude: 0,
-      anotherDrains: false,
     },
   };
 }

@@ -158,7 +158,7 @@ export function sent(call: wire.Call, seq: number): EventKind {
 export function held(call: wire.Call, round = 1n, token = TOKEN): EventKind {
   return answer(call, {
     $case: "held",
-    value: { token, round, committed: at(0), paused: undefined, isolated: false, lastAttempt: false },
+    value: { token, round, committed: at(0), paused: undefined },
   });
 }
 

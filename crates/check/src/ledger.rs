@@ -9,15 +9,6 @@ pub struct Ledger {
     /// Each with its member's place, from when the application got it until it let go.
     pub loans: Vec<(u32, Span)>,
     pub waits: Vec<Wait>,
-    pub last_attempts: Vec<LastAttempt>,
-}
-
-/// A long time in which a channel may have had its last attempt, or waited for it. That can occupy one client of its pool.
-pub struct LastAttempt {
-    pub topic: Name,
-    pub group: Name,
-    pub channel: Name,
-    pub span: Span,
 }
 
 /// A channel that could have been lent for longer than patience, on a healed cluster.
@@ -26,8 +17,6 @@ pub struct Wait {
     /// What shows its unread message.
     pub witness: Event,
     pub span: Span,
-    /// Whether enough workers may have died with the channel for its loans to be isolated.
-    pub may_be_isolated: bool,
 }
 
 impl Ledger {
@@ -41,6 +30,5 @@ impl Ledger {
         }
         self.loans.extend(other.loans);
         self.waits.extend(other.waits);
-        self.last_attempts.extend(other.last_attempts);
     }
 }

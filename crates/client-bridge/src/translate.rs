@@ -254,13 +254,7 @@ fn wire_message(Message { position, time, body, headers, .. }: Message) -> wire:
 }
 
 pub(crate) fn wire_held(Held { token, committed, round, paused, .. }: Held) -> wire::Held {
-    wire::Held {
-        token: token.0,
-        committed: Some(committed),
-        round,
-        paused: Some(paused),
-        ..Default::default()
-    }
+    wire::Held { token: token.0, committed: Some(committed), round, paused: Some(paused) }
 }
 
 /// The `event` of a `Took`. The end of a hold has a record of its own.

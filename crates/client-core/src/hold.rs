@@ -125,10 +125,6 @@ impl Hold {
         wire::Call { token: self.token.0, ..self.channel.unpack().into_call(kind) }
     }
 
-    pub fn channel_name(&self) -> bytes::Bytes {
-        self.channel.unpack().name
-    }
-
     /// The number of the reattach whose answer it waits for.
     pub fn reattach_number(&self) -> Option<CallNumber> {
         if let State::Restarting(number) = self.activity.as_ref()?.state { Some(number) } else { None }

@@ -56,8 +56,6 @@ pub(crate) struct Member {
     taken_in_time: u32,
     borrows: Asked,
     late_borrows: Asked,
-    /// The latest borrow of an isolated channel.
-    isolated_borrow: Option<((ShardId, CallNumber), Isolation)>,
 }
 
 /// A new member asks one random shard for its first loan before it joins the others. Otherwise the nearest
@@ -100,35 +98,12 @@ impl HeadStart {
     }
 }
 
-/// How far a loan is kept apart from its client's others.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) enum Isolation {
-    Ordinary,
-    Isolated,
-    /// The client's death would park the channel.
-    LastAttempt,
-}
-
-impl Isolation {
-    pub fn new(is_isolated: bool, is_last_attempt: bool) -> Isolation {
-        match (is_isolated, is_last_attempt) {
-            (_, true) => Isolation::LastAttempt,
-            (true, false) => Isolation::Isolated,
-            (false, false) => Isolation::Ordinary,
-        }
-    }
-}
-
 /// What a hold has if it is a loan.
 #[derive(Debug)]
 pub(crate) struct Terms {
     pub member: MemberId,
     /// In milliseconds, as last asked for.
     pub deadline: u32,
-    pub isolation: Isolation,
-    /// It was running when its client gave up making room for a last attempt.
-    pub has_outlasted_drain: bool,
-    pub granted: Instant,
     /// When it was granted, or its last commit or extend ended, in whatever way.
     renewed: Instant,
     /// The commits and extends that are awaited.
@@ -140,19 +115,9 @@ pub(crate) struct Terms {
 }
 
 impl Terms {
-    pub fn new(now: Instant, asked: Instant, member: MemberId, pool: &Pool, isolation: Isolation) -> Terms {
+    pub fn new(now: Instant, asked: Instant, member: MemberId, pool: &Pool) -> Terms {
         let (deadline, tended) = (pool.deadline, pool.keeps_alive.then_some(now));
-        Terms {
-            member,
-            deadline,
-            isolation,
-            has_outlasted_drain: false,
-            granted: now,
-            renewed: now,
-            renewals: 0,
-            tended,
-            running_since: Some(asked),
-        }
+        Terms { member, deadline, renewed: now, renewals: 0, tended, running_since: Some(asked) }
     }
 
     pub fn note_call(&mut self, now: Instant, is_extend: bool) {
@@ -188,7 +153,7 @@ impl Terms {
 impl Member {
     pub fn new(pool: Pool) -> Member {
         let (waiting, joins, passed, postponed, borrows, late_borrows) = Default::default();
-        let (loans, announced, ended, isolated_borrow) = (0, false, None, None);
+        let (loans, announced, ended) = (0, false, None);
         Member {
             pool,
             loans,
@@ -207,7 +172,6 @@ impl Member {
             taken_in_time: 0,
             borrows,
             late_borrows,
-            isolated_borrow,
         }
     }
 
@@ -272,11 +236,8 @@ impl Member {
         misled
     }
 
-    pub fn borrowing(&mut self, now: Instant, call: (ShardId, CallNumber), isolation: Isolation) {
+    pub fn borrowing(&mut self, now: Instant, call: (ShardId, CallNumber)) {
         self.borrows.insert(call, now);
-        if isolation != Isolation::Ordinary {
-            self.isolated_borrow = Some((call, isolation));
-        }
     }
 
     /// A call has gone to another shard in a split, and may be one of this member's borrows.
@@ -286,16 +247,6 @@ impl Member {
                 borrows.insert(to, asked);
             }
         }
-        if let Some((call, _)) = self.isolated_borrow.as_mut().filter(|(call, _)| *call == from) {
-            *call = to;
-        }
-    }
-
-    /// The kind of isolated loan that it has asked for, if the answer is not late yet.
-    pub fn expected_isolation(&self) -> Option<Isolation> {
-        self.isolated_borrow
-            .filter(|(call, _)| self.borrows.contains_key(call))
-            .map(|(_, isolation)| isolation)
     }
 
     /// A borrow has been answered. Gives when it was made, if there is still room for the loan.

@@ -171,9 +171,9 @@ fn millis(span: Duration) -> u64 {
 }
 
 /// A `fail`, with as much of its reason as the broker keeps.
-pub(crate) fn fail(reason: &str, round: Option<u64>, shared: bool) -> Kind {
+pub(crate) fn fail(reason: &str, round: Option<u64>, handler_died: bool) -> Kind {
     Kind::Fail(wire::Fail {
-        shared,
+        handler_died,
         round,
         reason: Bytes::copy_from_slice(runnel_proto::limits::kept_reason(reason).as_bytes()),
     })

@@ -22,7 +22,7 @@ use runnel_node::WorkerTimes;
 use runnel_proto::timing::BOUNDS;
 use runnel_proto::wire::{PoolCensus, Timing, TopicCensus};
 
-use crate::backlogs::Backlogs;
+use crate::backlogs::{Backlog, Backlogs};
 use crate::listener::{ConnectionTable, Figures};
 use crate::roles::Role;
 use crate::streams::Tally;
@@ -88,7 +88,7 @@ const SIZES: &[(&str, &str, &str)] = &[
     ),
     ("workers", "workers", "Threads that run its shards and sockets."),
     ("holds", "holds", "Channels that have a holder, for each group."),
-    ("pool_members", "pool_members", "Members of pools, counted in each shard that they have joined."),
+    ("pool_memberships", "pool_members", "Members of pools, counted in each shard that they have joined."),
     ("follows", "follows", "Reads that are waiting for a message, or for their turn."),
     ("waiting_reads", "waiting_reads", "Clients' reads that are queued for the disk, or running."),
     ("recent_bytes", "recent_bytes", "Memory taken by the messages of the last seconds."),
@@ -137,6 +137,11 @@ const CENSUS: &[(&str, Figure, &str)] = &[
     ("unread_channels", |topic| topic.unread_channels as f64, "Those that have something unread."),
     ("suspended_channels", |topic| topic.suspended_channels as f64, "Those that are suspended."),
     ("parked_channels", |topic| topic.parked_channels as f64, "Those that have used up their attempts."),
+    (
+        "crash_looping_channels",
+        |topic| topic.crash_looping_channels as f64,
+        "Those that back off for long, because their workers keep dying.",
+    ),
     ("unread_bytes", |topic| topic.unread_bytes as f64, "The size of their unread messages."),
     (
         "oldest_unread_age_seconds",
@@ -158,7 +163,7 @@ struct Scrape {
     has_refused_tls_files: bool,
     certificate_time_left: Option<Duration>,
     /// In milliseconds, by topic.
-    oldest_due_ages: BTreeMap<String, u64>,
+    backlogs_by_topic: BTreeMap<String, Backlog>,
     worker_times: WorkerTimes,
 }
 
@@ -175,7 +180,7 @@ pub async fn scrape(
     let key_file = config.token_keys.as_ref().map(|keys| keys.key_file()).unwrap_or_default();
     let has_refused_tls_files = config.tls.as_ref().is_some_and(|tls| tls.has_refused_files());
     let certificate_time_left = config.tls.as_ref().map(|tls| tls.time_left());
-    let oldest_due_ages = status.as_ref().map(|status| backlogs.look(&config, status)).unwrap_or_default();
+    let backlogs_by_topic = status.as_ref().map(|status| backlogs.look(&config, status)).unwrap_or_default();
     let worker_times = config.vitals.worker_times();
     let disk = tokio::task::spawn_blocking(move || disk(&config.data)).await.ok().flatten();
     let (mut registry, mut page) = (Registry::default(), String::new());
@@ -189,7 +194,7 @@ pub async fn scrape(
         key_file,
         has_refused_tls_files,
         certificate_time_left,
-        oldest_due_ages,
+        backlogs_by_topic,
         worker_times,
     }));
     text::encode(&mut page, &registry).expect("a string takes anything");
@@ -246,7 +251,7 @@ impl Collector for Scrape {
         page.stream_requests(&self.stream_requests)?;
         let Some(status) = &self.status else { return Ok(()) };
         page.status(status)?;
-        page.backlogs(status, &self.cluster, &self.oldest_due_ages)?;
+        page.backlogs(status, &self.cluster, &self.backlogs_by_topic)?;
         page.worker_times(&self.worker_times)?;
         page.diagnosis(&Diagnosis::from_one_node(&self.cluster, status))
     }
@@ -289,26 +294,30 @@ impl Page<'_> {
         &mut self,
         status: &NodeStatus,
         cluster: &Cluster,
-        ages: &BTreeMap<String, u64>,
+        backlogs: &BTreeMap<String, Backlog>,
     ) -> fmt::Result {
-        let pools = BTreeMap::from_iter(status.pools.iter().map(|pools| (&pools.topic[..], pools)));
         let topics = || status.topics.iter().map(|census| &census.topic[..]);
-        let of_pools = |figure: fn(&PoolCensus) -> u64| {
-            Vec::from_iter(topics().map(|topic| (topic, pools.get(topic).copied().map_or(0, figure) as f64)))
+        let pools = BTreeMap::from_iter(status.pools.iter().map(|it| ((&it.topic[..], &it.group[..]), it)));
+        let groups = || {
+            let known = topics().filter_map(|topic| cluster.topic(topic.as_bytes()));
+            known.flat_map(|topic| topic.groups.iter().map(|group| (&topic.name[..], &group.name[..])))
         };
-        let help = "Members of the topic's largest pool.";
-        self.gauges("pool_members", help, "topic", of_pools(|pools| pools.members))?;
+        let mut of_pools = |name, help, figure: fn(&PoolCensus) -> u64| {
+            let mut family = self.0.encode_descriptor(name, help, None, MetricType::Gauge)?;
+            groups().try_for_each(|(topic, group)| {
+                let value = pools.get(&(topic, group)).copied().map_or(0, figure) as f64;
+                family.encode_family(&[("topic", topic), ("group", group)])?.encode_gauge(&value)
+            })
+        };
+        of_pools("runnel_pool_members", "Members of the group's largest pool.", |pools| pools.members)?;
         let help = "At least so many channels wait for a member to have room.";
-        self.gauges("pool_queued_channels", help, "topic", of_pools(|pools| pools.queued_channels))?;
-        let ages = topics().map(|topic| (topic, ages.get(topic).map_or(0.0, |&age| age as f64 / 1e3)));
+        of_pools("runnel_pool_queued_channels", help, |pools| pools.queued_channels)?;
+        let backlog = |topic| backlogs.get(topic).copied().unwrap_or_default();
+        let ages = topics().map(|topic| (topic, backlog(topic).age as f64 / 1e3));
         let help = "Age of the oldest unread message that is neither suspended nor parked.";
         self.gauges("oldest_due_age_seconds", help, "topic", ages)?;
-        let conversations =
-            status.topics.iter().filter(|census| Role::of(cluster, &census.topic) == Role::Conversations);
-        let due = conversations.map(|census| {
-            let paused = census.suspended_channels + census.parked_channels;
-            (&census.topic[..], census.unread_channels.saturating_sub(paused) as f64)
-        });
+        let conversations = topics().filter(|topic| Role::of(cluster, topic) == Role::Conversations);
+        let due = conversations.map(|topic| (topic, backlog(topic).due_turns as f64));
         self.gauges("due_turns", "Conversations whose turn is running, or waits for a server.", "topic", due)
     }
 

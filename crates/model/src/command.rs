@@ -14,7 +14,7 @@ use runnel_proto::wire::LeaseCondition;
 use runnel_proto::{Code, Position, ShardId, Token};
 
 use crate::append::Append;
-use crate::channel::{Evidence, Extent, Key, LateDeath, Lead};
+use crate::channel::{Death, Evidence, Extent, FailCause, Key, Lead, Overrun, format7};
 use crate::codec::{Malformed, Put, Reader};
 use crate::cold::ColdExtent;
 use crate::fingerprint::Fingerprint;
@@ -55,9 +55,11 @@ pub enum Command<'a> {
     /// Ends a loan, if the group still has it. The record is written in any case, which is all that token 0 does.
     Recall(Key<'a>, GroupId, Token),
     /// Ends a loan whose worker has died, if the group still has it, and counts that as an attempt.
-    Abandon(Key<'a>, GroupId, Token, Evidence),
+    Abandon(Key<'a>, GroupId, Token, Evidence, Death),
     /// Counts a worker's death against the loan with this fencing token, which had been recalled by then.
-    Blame(Key<'a>, GroupId, Token, LateDeath),
+    Blame(Key<'a>, GroupId, Token, Evidence, Death, Overrun),
+    /// What format 7 logged in place of those two.
+    DeathInFormat7(Key<'a>, GroupId, Token, format7::Death),
     /// Takes back the attempt that a worker's death cost this message, because the worker has come back. The fencing
     /// token is the lost loan's, and keeps one death from being taken back twice.
     Acquit(Key<'a>, GroupId, Position, Token),
@@ -156,8 +158,7 @@ pub enum Change<'a> {
         reason: &'a str,
         /// The round in which the holder took the message, if it has said so. It is below `u64::MAX`.
         round: Option<u64>,
-        /// The holder says that another of its loans may have caused the failure.
-        shared: bool,
+        cause: FailCause,
     },
     /// An operator commits the group's first unread message, if it is this one.
     Skip(Position),
@@ -225,11 +226,66 @@ mod tag {
     /// The tags from this one to [`FARTHEST_SEND`] are sends whose previous call lies 1, 2 and so on below their number.
     pub const NEAREST_SEND: u8 = 96;
     pub const FARTHEST_SEND: u8 = 127;
-    pub const ABANDON: u8 = 180;
+    pub const FORMAT_7_ABANDON: u8 = 180;
     pub const ACQUIT: u8 = 181;
-    pub const ABANDON_IN_DOUBT: u8 = 182;
-    pub const ABANDON_SHARED: u8 = 183;
-    pub const BLAME: u8 = 184;
+    pub const FORMAT_7_ABANDON_IN_DOUBT: u8 = 182;
+    pub const FORMAT_7_ABANDON_SHARED: u8 = 183;
+    pub const FORMAT_7_BLAME: u8 = 184;
+    pub const ABANDON: u8 = 185;
+    pub const BLAME: u8 = 186;
+}
+
+fn encode_loan(
+    out: &mut Vec<u8>,
+    tag: u8,
+    (key, group, token): (Key, GroupId, Token),
+    overrun: Option<Overrun>,
+) {
+    out.number(tag);
+    out.number(key.topic.0);
+    out.string(key.name);
+    out.number(group.0);
+    out.number(token.0);
+    if let Some(Overrun { session, message }) = overrun {
+        [session.0, message.life, message.seq].into_iter().for_each(|number| out.number(number));
+    }
+}
+
+/// Takes what follows the tag of a recall or a death.
+fn decode_end_of_loan<'a>(tag: u8, reader: &mut Reader<'a>) -> Result<Command<'a>, Malformed> {
+    use format7::Evidence::{Certain, Doubtful, Shared};
+    let key = Key { topic: TopicId(reader.number()?), name: reader.string()? };
+    let (group, token) = (GroupId(reader.number()?), Token(reader.number()?));
+    let overrun = match tag {
+        tag::BLAME | tag::FORMAT_7_BLAME => Some(Overrun {
+            session: SessionId(reader.number()?),
+            message: Position::new(reader.number()?, reader.number()?),
+        }),
+        _ => None,
+    };
+    let old =
+        |evidence, overrun| Command::DeathInFormat7(key, group, token, format7::Death { evidence, overrun });
+    Ok(match tag {
+        tag::RECALL => Command::Recall(key, group, token),
+        tag::FORMAT_7_ABANDON => old(Certain, None),
+        tag::FORMAT_7_ABANDON_IN_DOUBT => old(Doubtful, None),
+        tag::FORMAT_7_ABANDON_SHARED => old(Shared, None),
+        tag::FORMAT_7_BLAME => {
+            let [was_last_attempt, kind] = reader.array()?;
+            let evidence = *[Certain, Doubtful, Shared].get(usize::from(kind)).ok_or(Malformed)?;
+            old(evidence, overrun.map(|overrun| (overrun, was_last_attempt != 0)))
+        }
+        _ => {
+            let [kind, jitter] = reader.array()?;
+            let evidence =
+                *[Evidence::Certain, Evidence::Doubtful].get(usize::from(kind)).ok_or(Malformed)?;
+            let death = Death { lasted: reader.number()?, jitter };
+            match overrun {
+                Some(overrun) => Command::Blame(key, group, token, evidence, death, overrun),
+                None => Command::Abandon(key, group, token, evidence, death),
+            }
+        }
+    })
 }
 
 impl Origin {
@@ -299,26 +355,28 @@ impl<'a> Command<'a> {
                 out.push(tag::DESCRIBE);
                 out.string(cluster);
             }
-            Command::Recall(key, group, token) | Command::Abandon(key, group, token, _) => {
-                out.number(match self {
-                    Command::Abandon(.., Evidence::Certain) => tag::ABANDON,
-                    Command::Abandon(.., Evidence::Doubtful) => tag::ABANDON_IN_DOUBT,
-                    Command::Abandon(.., Evidence::Shared) => tag::ABANDON_SHARED,
-                    _ => tag::RECALL,
-                });
-                out.number(key.topic.0);
-                out.string(key.name);
-                out.number(group.0);
-                out.number(token.0);
+            Command::Recall(key, group, token) => encode_loan(out, tag::RECALL, (key, group, token), None),
+            Command::Abandon(key, group, token, evidence, death) => {
+                encode_loan(out, tag::ABANDON, (key, group, token), None);
+                out.extend([evidence as u8, death.jitter]);
+                out.number(death.lasted);
             }
-            Command::Blame(key, group, token, LateDeath { session, message, was_last_attempt, evidence }) => {
-                out.number(tag::BLAME);
-                out.number(key.topic.0);
-                out.string(key.name);
-                [group.0.into(), token.0, session.0, message.life, message.seq]
-                    .into_iter()
-                    .for_each(|n| out.number(n));
-                out.extend([u8::from(was_last_attempt), evidence as u8]);
+            Command::Blame(key, group, token, evidence, death, overrun) => {
+                encode_loan(out, tag::BLAME, (key, group, token), Some(overrun));
+                out.extend([evidence as u8, death.jitter]);
+                out.number(death.lasted);
+            }
+            Command::DeathInFormat7(key, group, token, format7::Death { evidence, overrun }) => {
+                let tag = match evidence {
+                    _ if overrun.is_some() => tag::FORMAT_7_BLAME,
+                    format7::Evidence::Certain => tag::FORMAT_7_ABANDON,
+                    format7::Evidence::Doubtful => tag::FORMAT_7_ABANDON_IN_DOUBT,
+                    format7::Evidence::Shared => tag::FORMAT_7_ABANDON_SHARED,
+                };
+                encode_loan(out, tag, (key, group, token), overrun.map(|(overrun, _)| overrun));
+                if let Some((_, was_last_attempt)) = overrun {
+                    out.extend([u8::from(was_last_attempt), evidence as u8]);
+                }
             }
             Command::Acquit(key, group, message, token) => {
                 out.number(tag::ACQUIT);
@@ -498,26 +556,8 @@ impl<'a> Command<'a> {
             tag::DESCRIBE_DIFF => return Ok(Command::DescribeDiff(reader.string()?)),
             tag::TOPICS_DIFF => return Ok(Command::TopicsDiff(reader.string()?)),
             tag::DESCRIBE => return Ok(Command::Describe(reader.string()?)),
-            tag::RECALL | tag::ABANDON | tag::ABANDON_IN_DOUBT | tag::ABANDON_SHARED => {
-                let key = Key { topic: TopicId(reader.number()?), name: reader.string()? };
-                let (group, token) = (GroupId(reader.number()?), Token(reader.number()?));
-                return Ok(match tag {
-                    tag::RECALL => Command::Recall(key, group, token),
-                    tag::ABANDON => Command::Abandon(key, group, token, Evidence::Certain),
-                    tag::ABANDON_SHARED => Command::Abandon(key, group, token, Evidence::Shared),
-                    _ => Command::Abandon(key, group, token, Evidence::Doubtful),
-                });
-            }
-            tag::BLAME => {
-                let key = Key { topic: TopicId(reader.number()?), name: reader.string()? };
-                let (group, token) = (GroupId(reader.number()?), Token(reader.number()?));
-                let session = SessionId(reader.number()?);
-                let message = Position::new(reader.number()?, reader.number()?);
-                let [was_last, kind] = reader.array()?;
-                let kinds = [Evidence::Certain, Evidence::Doubtful, Evidence::Shared];
-                let evidence = kinds.into_iter().find(|&it| it as u8 == kind).ok_or(Malformed)?;
-                let death = LateDeath { session, message, was_last_attempt: was_last != 0, evidence };
-                return Ok(Command::Blame(key, group, token, death));
+            tag::RECALL | tag::FORMAT_7_ABANDON | tag::FORMAT_7_ABANDON_IN_DOUBT..=tag::BLAME => {
+                return decode_end_of_loan(tag, reader);
             }
             tag::ACQUIT => {
                 let key = Key { topic: TopicId(reader.number()?), name: reader.string()? };
@@ -612,6 +652,7 @@ impl<'a> Command<'a> {
             Command::Call(_, Action::Change(key, ..)) | Command::Recall(key, ..) => Some(key),
             Command::Touch(key) | Command::Renew(key, ..) | Command::Restamp(key, ..) => Some(key),
             Command::Archive(key, ..) | Command::Discount(key, ..) | Command::Blame(key, ..) => Some(key),
+            Command::DeathInFormat7(key, ..) => Some(key),
             Command::Abandon(key, ..) | Command::Acquit(key, ..) | Command::Redate(key, _) => Some(key),
             Command::Call(_, Action::Send(message)) => {
                 let message = Stored::decode(message)?;
@@ -658,11 +699,16 @@ impl<'a> Change<'a> {
             Change::SuspendUntil(time) => [4, time, 0],
             Change::SuspendFor(duration) => [5, duration, 0],
             Change::Resume => [6, 0, 0],
-            Change::Fail { reason, round, shared } => [
-                if shared { 181 } else { 7 },
-                (!reason.is_empty()).into(),
-                round.map_or(0, |round| round + 1),
-            ],
+            Change::Fail { reason, round, cause } => {
+                let (kind, death) = match cause {
+                    FailCause::Message => (7, 0),
+                    FailCause::SharedInFormat7 => (181, 0),
+                    FailCause::Death(death) => {
+                        (182, u64::from(death.lasted) << 16 | u64::from(death.jitter) << 8)
+                    }
+                };
+                [kind, death | u64::from(!reason.is_empty()), round.map_or(0, |round| round + 1)]
+            }
             Change::Skip(position) => [180, position.life, position.seq],
             Change::Delete { force } => [8, force.into(), 0],
             Change::Borrow { turn } => [9, turn, 0],
@@ -682,14 +728,18 @@ impl<'a> Change<'a> {
             4 => Change::SuspendUntil(first),
             5 => Change::SuspendFor(first),
             6 => Change::Resume,
-            7 | 181 => Change::Fail {
-                reason: if first == 0 {
+            7 | 181 | 182 => Change::Fail {
+                reason: if first as u8 == 0 {
                     ""
                 } else {
                     str::from_utf8(rest.string()?).map_err(|_| Malformed)?
                 },
                 round: second.checked_sub(1),
-                shared: kind == 181,
+                cause: match kind {
+                    7 => FailCause::Message,
+                    181 => FailCause::SharedInFormat7,
+                    _ => FailCause::Death(Death { lasted: (first >> 16) as u32, jitter: (first >> 8) as u8 }),
+                },
             },
             180 => Change::Skip(Position::new(first, second)),
             8 => Change::Delete { force: first != 0 },
@@ -850,10 +900,13 @@ mod tests {
                 Command::DescribeDiff(&bytes),
                 Command::TopicsDiff(&bytes),
                 Command::Recall(key, GroupId(small), Token(a)),
-                Command::Abandon(key, GroupId(small), Token(a), Evidence::Certain),
-                Command::Abandon(key, GroupId(small), Token(a), Evidence::Doubtful),
-                Command::Abandon(key, GroupId(small), Token(a), Evidence::Shared),
-                Command::Blame(key, GroupId(small), Token(a), LateDeath { session: SessionId(c), message: Position::new(b, c), was_last_attempt: a % 2 == 0, evidence: Evidence::Shared }),
+                Command::Abandon(key, GroupId(small), Token(a), Evidence::Certain, Death { lasted: b as u32, jitter: c as u8 }),
+                Command::Blame(key, GroupId(small), Token(a), Evidence::Doubtful, Death { lasted: b as u32, jitter: c as u8 }, Overrun { session: SessionId(c), message: Position::new(b, c) }),
+                Command::DeathInFormat7(key, GroupId(small), Token(a), format7::Death { evidence: format7::Evidence::Certain, overrun: None }),
+                Command::DeathInFormat7(key, GroupId(small), Token(a), format7::Death { evidence: format7::Evidence::Doubtful, overrun: None }),
+                Command::DeathInFormat7(key, GroupId(small), Token(a), format7::Death { evidence: format7::Evidence::Shared, overrun: None }),
+                Command::DeathInFormat7(key, GroupId(small), Token(a), format7::Death { evidence: format7::Evidence::Shared, overrun: Some((Overrun { session: SessionId(c), message: Position::new(b, c) }, a % 2 == 0)) }),
+                Command::Call(origin, Action::Change(key, GroupId(small), Token(a), Change::Fail { reason: ["", "why"][small as usize % 2], round: None, cause: FailCause::Death(Death { lasted: b as u32, jitter: c as u8 }) })),
                 Command::Acquit(key, GroupId(small), Position::new(a, b), Token(a)),
                 Command::Call(origin, Action::Change(key, GroupId(small), Token(0), Change::Skip(Position::new(b, c)))),
                 Command::Touch(key),

@@ -77,7 +77,6 @@ impl Writer {
             lease_condition: None,
             skip_generation: None,
             timeout: 0,
-            shared_loan: 0,
             kind: Some(call::Kind::Send(Send { ref body, ref headers })),
         } = call
         else {

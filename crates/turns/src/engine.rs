@@ -147,9 +147,9 @@ impl Engine {
                 self.calls
                     .insert(machine.aside(id, |it| it.call_hold(now, deadline, hold, operation)), answerer);
             }
-            Request::Fail { hold, reason, shared, answerer } => {
+            Request::Fail { hold, reason, handler_died, answerer } => {
                 self.calls.insert(
-                    machine.aside(id, |it| it.fail_hold(now, deadline, hold, &reason, shared)),
+                    machine.aside(id, |it| it.fail_hold(now, deadline, hold, &reason, handler_died)),
                     answerer,
                 );
             }

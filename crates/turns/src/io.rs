@@ -50,7 +50,7 @@ pub enum Request {
     Fail {
         hold: HoldId,
         reason: String,
-        shared: bool,
+        handler_died: bool,
         answerer: Answerer,
     },
     Release(HoldId),
@@ -370,8 +370,8 @@ impl Loan {
         self.io.ask(|answerer| Request::CallHold(self.id, operation, answerer))
     }
 
-    pub fn fail(&self, reason: String, shared: bool) -> Pending {
-        self.io.ask(|answerer| Request::Fail { hold: self.id, reason, shared, answerer })
+    pub fn fail(&self, reason: String, handler_died: bool) -> Pending {
+        self.io.ask(|answerer| Request::Fail { hold: self.id, reason, handler_died, answerer })
     }
 
     pub fn is_lost(&self) -> bool {

@@ -17,13 +17,17 @@ from .record import now
 from .trials import TOPIC, Trials
 
 MAX_ATTEMPTS = 3
-# A death counts only under a leader that is well, so amid faults it can take more than four to park a channel.
+# A death counts only under a leader that is well, so amid faults it can take many more than four to use up the attempts.
 MOST_DEATHS = 20
 # docs/build/pools.md, "When a worker dies", less the tenth by which clocks may differ.
 RECONNECT_GRACE = 0.45
 # Longer than any wait after which a leader takes a worker's loan.
 ABSENCE = 4
 TURN_SERVERS = [(sys.executable, DRIVERS / "turn_server.py"), ("node", DRIVERS / "turn_server.mjs")] * 2
+
+
+def is_used_up(paused):
+    return paused.get("parked") or paused.get("attempts", 0) > MAX_ATTEMPTS
 
 
 class Borrower(Member):
@@ -66,22 +70,24 @@ class Agents(Trials):
         return (await self.operator.call("inspect", place))["groups"]["default"]["paused"]
 
     async def poison(self):
-        """Every worker that gets the first message dies, until the channel is parked. An operator then skips it."""
+        """Every worker that gets the first message dies, until the attempts are more than used up. An operator then skips it."""
         (place, sent), loans, paused = await self.backlog("poison"), [], {}
-        while len(loans) < MOST_DEATHS and not paused.get("parked"):
+        while len(loans) < MOST_DEATHS and not is_used_up(paused):
             worker, deadline = Borrower(self, place), now() + PATIENCE
-            while not worker.lent.done() and not paused.get("parked") and now() < deadline:
+            while not worker.lent.done() and not is_used_up(paused) and now() < deadline:
                 await worker.wait(0.5)
                 paused = await self.paused(place)
-            if not worker.lent.done():
+            if not worker.lent.done() or is_used_up(paused):
                 break
             loans.append({"position": worker.lent.result()[1], "attempts": paused.get("attempts", 0)})
             worker.die()
-        _, while_parked = await worker.wait(2)
+        worker.die()
+        await asyncio.sleep(ABSENCE)
         await self.operator.call("skip", place, wire.from_position(sent[0]))
+        worker = Borrower(self, place)
         _, after = await worker.wait(PATIENCE)
         worker.die()
-        self.finish("poison", place, sent=sent, loans=loans, paused=paused, while_parked=while_parked, after=after)
+        self.finish("poison", place, sent=sent, loans=loans, paused=paused, after=after)
 
     async def survive(self):
         """A worker closes its connections without dying: it has let go first, or it connects again at once."""
@@ -144,9 +150,9 @@ def poison(trial, require):
     for deaths, loan in enumerate(trial["loans"]):
         require("agents", "a death counts at most once", loan["attempts"] <= deaths, trial["loans"])
         require("agents", "the broker skips no message", tuple(loan["position"]) == poisonous, trial["loans"])
-    parked = trial["paused"].get("parked") and trial["paused"]["attempts"] == MAX_ATTEMPTS + 1 <= len(trial["loans"])
-    require("agents", "a channel is parked once more than `max_attempts` deaths have counted", parked, trial)
-    require("agents", "a parked channel is not lent", not trial["while_parked"], trial)
+    have_counted = MAX_ATTEMPTS < trial["paused"].get("attempts", 0) <= len(trial["loans"])
+    require("agents", "deaths count as attempts, beyond `max_attempts` too", have_counted, trial)
+    require("agents", "no death parks a channel", not trial["paused"].get("parked"), trial)
     require("agents", "after `skip` the next message is lent", tuple(trial["after"] or ()) == following, trial)
 
 
@@ -184,7 +190,7 @@ RULES = {rule.__name__: rule for rule in (poison, survivor, turns)}
 
 def count(trial, found):
     if trial["story"] == "poison":
-        found["channels parked by just four deaths"] += len(trial["loans"]) == MAX_ATTEMPTS + 1
+        found["channels whose attempts just four deaths used up"] += len(trial["loans"]) == MAX_ATTEMPTS + 1
         found["poisonous messages"] += 1
     if trial["story"] == "turns":
         found["turns"] += len(trial["final"])
@@ -202,12 +208,12 @@ def skip_unasked(trial):
     return change(trial["loans"][-1], position=trial["sent"][1])
 
 
-def park_early(trial):
+def park(trial):
+    return change(trial["paused"], parked=True)
+
+
+def count_too_few(trial):
     return change(trial["paused"], attempts=MAX_ATTEMPTS)
-
-
-def lend_while_parked(trial):
-    return change(trial, while_parked=trial["sent"][0])
 
 
 def ignore_the_skip(trial):
@@ -242,8 +248,8 @@ def fall_silent(trial):
 PLANTS = [
     ("poison", count_twice, "a death counts at most once"),
     ("poison", skip_unasked, "the broker skips no message"),
-    ("poison", park_early, "a channel is parked once more than `max_attempts` deaths have counted"),
-    ("poison", lend_while_parked, "a parked channel is not lent"),
+    ("poison", park, "no death parks a channel"),
+    ("poison", count_too_few, "deaths count as attempts, beyond `max_attempts` too"),
     ("poison", ignore_the_skip, "after `skip` the next message is lent"),
     ("survivor", count_a_survivor, "a worker that lets go, or reconnects in time, costs no attempt"),
     ("survivor", recall_from_a_survivor, "a worker that reconnects in time keeps its loan"),

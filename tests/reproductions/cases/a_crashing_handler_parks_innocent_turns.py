@@ -82,11 +82,15 @@ async def main():
 
         async def ends():
             found = [(await statuses(turns, name))[0] for name in ("poison", *INNOCENT)]
-            return found if set(found) <= {"parked", "completed"} else None
+            return (
+                found
+                if set(found) <= {"parked", "postponed", "completed"} and "postponed" not in found[1:]
+                else None
+            )
 
         found = await until(ends, 100)
         require(
-            found and found[0] == "parked",
+            found and found[0] == "postponed",
             f"The turns did not end: {[await statuses(turns, name) for name in ('poison', *INNOCENT)]}",
         )
         say(
@@ -98,7 +102,7 @@ async def main():
         )
         judge(
             "parked" not in found[1:],
-            f"The poison message is parked, and the innocent turns are {dict(collections.Counter(found[1:]))}.",
+            f"The poison message backs off, and the innocent turns are {dict(collections.Counter(found[1:]))}.",
         )
 
 

@@ -55,7 +55,11 @@ async def main():
 
         async def ends():
             found = [(await statuses(turns, name))[0] for name in ("poison", *INNOCENT)]
-            return found if set(found) <= {"failed", "parked", "completed"} else None
+            return (
+                found
+                if found[0] in ("failed", "postponed") and set(found[1:]) <= {"failed", "parked", "completed"}
+                else None
+            )
 
         found = await until(ends, 120)
         require(found and found[0] != "completed", "The turns did not end.")

@@ -328,7 +328,7 @@ class Client:
         keeps_alive: bool,
     ) -> Pool:
         """With `keeps_alive` the caller promises to extend its loans, so an overrun shows a freeze."""
-        # `keeps_alive` gains that a message which freezes workers is parked. Without it, one froze 13
+        # `keeps_alive` gains that a message which freezes workers backs off. Without it, one froze 13
         # servers in 50 s (journal 560). It is off because an ordinary worker may be silent while its
         # handler is merely slow. Turn it on only in code that extends every loan by itself.
         limits.integer("concurrency", concurrency, 1, limits.MAX_UINT32)

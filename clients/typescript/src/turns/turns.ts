@@ -37,7 +37,7 @@ export interface TurnsOptions {
   topic?: string;
   /** For how many milliseconds a new topic keeps a conversation after its last turn. Default 30 days. */
   idle?: number;
-  /** A new topic parks a conversation once one message has killed more servers than this. Default 3. */
+  /** In a new topic, a message that kills more servers than this backs off for hours. Default 3. */
   maxAttempts?: number;
   /** `send` refuses a message that would make a reader of its conversation need more memory. Default 16 MiB. */
   maxBytes?: number;

@@ -495,7 +495,6 @@ export interface Call {
   leaseCondition: LeaseCondition | undefined;
   skipGeneration?: bigint | undefined;
   timeout: number;
-  sharedLoan: bigint;
   kind:
     | { $case: "send"; value: Send }
     | { $case: "commit"; value: Position }
@@ -600,8 +599,6 @@ export interface Held {
   committed: Position | undefined;
   round: bigint;
   paused: Paused | undefined;
-  isolated: boolean;
-  lastAttempt: boolean;
 }
 
 export interface Delivery {
@@ -632,7 +629,7 @@ export interface Suspend {
 export interface Fail {
   reason: Uint8Array;
   round?: bigint | undefined;
-  shared: boolean;
+  handlerDied: boolean;
 }
 
 export interface Paused {
@@ -875,11 +872,6 @@ export interface Offer {
   channel: Uint8Array;
   token: bigint;
   offer: bigint;
-  isolated: boolean;
-  lastAttempt: boolean;
-  overdue: boolean;
-  solitude: number;
-  anotherDrains: boolean;
 }
 
 export interface Loan {
@@ -894,8 +886,6 @@ export interface Pass {
   channel: Uint8Array;
   offer: bigint;
   leave: boolean;
-  hasIsolated: boolean;
-  hasLastAttempt: boolean;
 }
 
 export interface Rejoin {
@@ -1212,6 +1202,7 @@ export interface Joiner {
 
 export interface PoolCensus {
   topic: string;
+  group: string;
   members: bigint;
   queuedChannels: bigint;
 }
@@ -1223,6 +1214,7 @@ export interface TopicCensus {
   unreadBytes: bigint;
   suspendedChannels: bigint;
   parkedChannels: bigint;
+  crashLoopingChannels: bigint;
   oldestUnreadAge: bigint;
   isIncomplete: boolean;
 }
@@ -2814,7 +2806,6 @@ function createBaseCall(): Call {
     leaseCondition: undefined,
     skipGeneration: undefined,
     timeout: 0,
-    sharedLoan: 0n,
     kind: undefined,
   };
 }
@@ -2877,12 +2868,6 @@ export const Call: MessageFns<Call> = {
     }
     if (message.timeout !== 0) {
       writer.uint32(10800).uint32(message.timeout);
-    }
-    if (message.sharedLoan !== 0n) {
-      if (BigInt.asUintN(64, message.sharedLoan) !== message.sharedLoan) {
-        throw new globalThis.Error("value provided for field message.sharedLoan of type uint64 too large");
-      }
-      writer.uint32(1464).uint64(message.sharedLoan);
     }
     switch (message.kind?.$case) {
       case "send":
@@ -3083,14 +3068,6 @@ export const Call: MessageFns<Call> = {
             }
 
             message.timeout = reader.uint32();
-            continue;
-          }
-          case 183: {
-            if (tag !== 1464) {
-              break;
-            }
-
-            message.sharedLoan = reader.uint64() as bigint;
             continue;
           }
           case 8: {
@@ -4121,7 +4098,7 @@ export const Deferred: MessageFns<Deferred> = {
 };
 
 function createBaseHeld(): Held {
-  return { token: 0n, committed: undefined, round: 0n, paused: undefined, isolated: false, lastAttempt: false };
+  return { token: 0n, committed: undefined, round: 0n, paused: undefined };
 }
 
 export const Held: MessageFns<Held> = {
@@ -4143,12 +4120,6 @@ export const Held: MessageFns<Held> = {
     }
     if (message.paused !== undefined) {
       Paused.encode(message.paused, writer.uint32(34).fork()).join();
-    }
-    if (message.isolated !== false) {
-      writer.uint32(1440).bool(message.isolated);
-    }
-    if (message.lastAttempt !== false) {
-      writer.uint32(1448).bool(message.lastAttempt);
     }
     return writer;
   },
@@ -4196,22 +4167,6 @@ export const Held: MessageFns<Held> = {
             }
 
             message.paused = Paused.decode(reader, reader.uint32());
-            continue;
-          }
-          case 180: {
-            if (tag !== 1440) {
-              break;
-            }
-
-            message.isolated = reader.bool();
-            continue;
-          }
-          case 181: {
-            if (tag !== 1448) {
-              break;
-            }
-
-            message.lastAttempt = reader.bool();
             continue;
           }
         }
@@ -4539,7 +4494,7 @@ export const Suspend: MessageFns<Suspend> = {
 };
 
 function createBaseFail(): Fail {
-  return { reason: new Uint8Array(0), round: undefined, shared: false };
+  return { reason: new Uint8Array(0), round: undefined, handlerDied: false };
 }
 
 export const Fail: MessageFns<Fail> = {
@@ -4553,8 +4508,8 @@ export const Fail: MessageFns<Fail> = {
       }
       writer.uint32(16).uint64(message.round);
     }
-    if (message.shared !== false) {
-      writer.uint32(24).bool(message.shared);
+    if (message.handlerDied !== false) {
+      writer.uint32(24).bool(message.handlerDied);
     }
     return writer;
   },
@@ -4593,7 +4548,7 @@ export const Fail: MessageFns<Fail> = {
               break;
             }
 
-            message.shared = reader.bool();
+            message.handlerDied = reader.bool();
             continue;
           }
         }
@@ -5796,18 +5751,7 @@ export const PoolSize: MessageFns<PoolSize> = {
 };
 
 function createBaseOffer(): Offer {
-  return {
-    shard: 0,
-    member: 0n,
-    channel: new Uint8Array(0),
-    token: 0n,
-    offer: 0n,
-    isolated: false,
-    lastAttempt: false,
-    overdue: false,
-    solitude: 0,
-    anotherDrains: false,
-  };
+  return { shard: 0, member: 0n, channel: new Uint8Array(0), token: 0n, offer: 0n };
 }
 
 export const Offer: MessageFns<Offer> = {
@@ -5835,21 +5779,6 @@ export const Offer: MessageFns<Offer> = {
         throw new globalThis.Error("value provided for field message.offer of type uint64 too large");
       }
       writer.uint32(40).uint64(message.offer);
-    }
-    if (message.isolated !== false) {
-      writer.uint32(1440).bool(message.isolated);
-    }
-    if (message.lastAttempt !== false) {
-      writer.uint32(1448).bool(message.lastAttempt);
-    }
-    if (message.overdue !== false) {
-      writer.uint32(1456).bool(message.overdue);
-    }
-    if (message.solitude !== 0) {
-      writer.uint32(1464).uint32(message.solitude);
-    }
-    if (message.anotherDrains !== false) {
-      writer.uint32(1472).bool(message.anotherDrains);
     }
     return writer;
   },
@@ -5905,46 +5834,6 @@ export const Offer: MessageFns<Offer> = {
             }
 
             message.offer = reader.uint64() as bigint;
-            continue;
-          }
-          case 180: {
-            if (tag !== 1440) {
-              break;
-            }
-
-            message.isolated = reader.bool();
-            continue;
-          }
-          case 181: {
-            if (tag !== 1448) {
-              break;
-            }
-
-            message.lastAttempt = reader.bool();
-            continue;
-          }
-          case 182: {
-            if (tag !== 1456) {
-              break;
-            }
-
-            message.overdue = reader.bool();
-            continue;
-          }
-          case 183: {
-            if (tag !== 1464) {
-              break;
-            }
-
-            message.solitude = reader.uint32();
-            continue;
-          }
-          case 184: {
-            if (tag !== 1472) {
-              break;
-            }
-
-            message.anotherDrains = reader.bool();
             continue;
           }
         }
@@ -6032,15 +5921,7 @@ export const Loan: MessageFns<Loan> = {
 };
 
 function createBasePass(): Pass {
-  return {
-    shard: 0,
-    member: 0n,
-    channel: new Uint8Array(0),
-    offer: 0n,
-    leave: false,
-    hasIsolated: false,
-    hasLastAttempt: false,
-  };
+  return { shard: 0, member: 0n, channel: new Uint8Array(0), offer: 0n, leave: false };
 }
 
 export const Pass: MessageFns<Pass> = {
@@ -6065,12 +5946,6 @@ export const Pass: MessageFns<Pass> = {
     }
     if (message.leave !== false) {
       writer.uint32(40).bool(message.leave);
-    }
-    if (message.hasIsolated !== false) {
-      writer.uint32(1440).bool(message.hasIsolated);
-    }
-    if (message.hasLastAttempt !== false) {
-      writer.uint32(1448).bool(message.hasLastAttempt);
     }
     return writer;
   },
@@ -6126,22 +6001,6 @@ export const Pass: MessageFns<Pass> = {
             }
 
             message.leave = reader.bool();
-            continue;
-          }
-          case 180: {
-            if (tag !== 1440) {
-              break;
-            }
-
-            message.hasIsolated = reader.bool();
-            continue;
-          }
-          case 181: {
-            if (tag !== 1448) {
-              break;
-            }
-
-            message.hasLastAttempt = reader.bool();
             continue;
           }
         }
@@ -7771,13 +7630,16 @@ export const Joiner: MessageFns<Joiner> = {
 };
 
 function createBasePoolCensus(): PoolCensus {
-  return { topic: "", members: 0n, queuedChannels: 0n };
+  return { topic: "", group: "", members: 0n, queuedChannels: 0n };
 }
 
 export const PoolCensus: MessageFns<PoolCensus> = {
   encode(message: PoolCensus, writer: BinaryWriter = new BinaryWriter()): BinaryWriter {
     if (message.topic !== "") {
       writer.uint32(10).string(message.topic);
+    }
+    if (message.group !== "") {
+      writer.uint32(34).string(message.group);
     }
     if (message.members !== 0n) {
       if (BigInt.asUintN(64, message.members) !== message.members) {
@@ -7813,6 +7675,14 @@ export const PoolCensus: MessageFns<PoolCensus> = {
             }
 
             message.topic = reader.string();
+            continue;
+          }
+          case 4: {
+            if (tag !== 34) {
+              break;
+            }
+
+            message.group = reader.string();
             continue;
           }
           case 2: {
@@ -7852,6 +7722,7 @@ function createBaseTopicCensus(): TopicCensus {
     unreadBytes: 0n,
     suspendedChannels: 0n,
     parkedChannels: 0n,
+    crashLoopingChannels: 0n,
     oldestUnreadAge: 0n,
     isIncomplete: false,
   };
@@ -7891,6 +7762,12 @@ export const TopicCensus: MessageFns<TopicCensus> = {
         throw new globalThis.Error("value provided for field message.parkedChannels of type uint64 too large");
       }
       writer.uint32(48).uint64(message.parkedChannels);
+    }
+    if (message.crashLoopingChannels !== 0n) {
+      if (BigInt.asUintN(64, message.crashLoopingChannels) !== message.crashLoopingChannels) {
+        throw new globalThis.Error("value provided for field message.crashLoopingChannels of type uint64 too large");
+      }
+      writer.uint32(72).uint64(message.crashLoopingChannels);
     }
     if (message.oldestUnreadAge !== 0n) {
       if (BigInt.asUintN(64, message.oldestUnreadAge) !== message.oldestUnreadAge) {
@@ -7963,6 +7840,14 @@ export const TopicCensus: MessageFns<TopicCensus> = {
             }
 
             message.parkedChannels = reader.uint64() as bigint;
+            continue;
+          }
+          case 9: {
+            if (tag !== 72) {
+              break;
+            }
+
+            message.crashLoopingChannels = reader.uint64() as bigint;
             continue;
           }
           case 7: {

@@ -8,26 +8,18 @@ use std::collections::BTreeSet;
 use super::run::Retry;
 use super::steps::Step;
 use super::{Channel, Group};
-use crate::history::{Operation, Outcome, Paused};
+use crate::history::Operation;
 use crate::timeline::{FOREVER, Micros, Span, millis};
 
-/// From this many deaths on, a channel backs off and its loans are isolated.
+/// From this many deaths on, a channel backs off.
 const DEATHS_TO_BACK_OFF: usize = 2;
-/// Only this death, or a later one, can park a channel.
-const DEATHS_TO_PARK: usize = 3;
-/// How long a doubtful death holds a channel back before it is parked.
-const DOUBT_MS: u64 = 600_000;
-/// A last attempt has its worker to itself for at least this long.
-const SOLITUDE_MS: u64 = 5_000;
-/// It may be shared from its start if it has waited for a worker for this long.
-const WAIT_BEFORE_SHARING_MS: u64 = 30_000;
+/// The longest back-off after the second death and each further one, in multiples of the topic's `backoff`.
+const BACKOFFS: [Micros; 8] = [4, 16, 32, 512, 2_048, 8_192, 32_768, 86_400];
 
 /// One death that may have been counted.
 struct Death {
     /// When the count may have gone up.
     span: Span,
-    /// By then its client had gone, or was in touch again.
-    lost_by: Micros,
     /// By then a call had certainly cleared the count again.
     cleared_by: Micros,
 }
@@ -64,11 +56,7 @@ impl<'d, 'a> Deaths<'d, 'a> {
             let healed = run.unhealed(soon).map(|fault| (fault.end + run.patience).min(FOREVER));
             let span = Span::new(soon.start, healed.fold(soon.end, Micros::max));
             if !channel.all_read(group, Span::new(span.start, loss.end.max(span.start))) {
-                deaths.possible.push(Death {
-                    span,
-                    lost_by: loss.end,
-                    cleared_by: deaths.cleared_after(span.end),
-                });
+                deaths.possible.push(Death { span, cleared_by: deaths.cleared_after(span.end) });
             }
         }
         deaths
@@ -82,93 +70,23 @@ impl<'d, 'a> Deaths<'d, 'a> {
             .count()
     }
 
-    /// The most deaths that can be counted in the span and have parked nothing, because their loans may have been shared.
-    pub fn most_shared(&self, span: Span) -> u32 {
-        let (run, moment) = (self.channel.run, span.end);
-        let ends_in_death = |held: &Span| {
-            let is_its =
-                |death: &Death| death.span.start <= held.end.min(moment) && held.start <= death.lost_by;
-            self.possible.iter().any(|death| is_its(death) && span.start <= death.cleared_by)
-        };
-        let loans =
-            self.channel.holds.iter().filter(|hold| hold.group == self.group.name && hold.member.is_some());
-        let held = loans.map(|loan| Span::new(loan.attach.span.start, loan.let_go_at(run)));
-        let is_long =
-            |held: &Span| held.start + millis(SOLITUDE_MS) <= held.end.min(moment) + run.clock_tolerance;
-        let is_late = |held: &Span| {
-            held.start <= moment && self.may_isolate(Span::at(held.start - millis(WAIT_BEFORE_SHARING_MS)))
-        };
-        held.filter(ends_in_death)
-            .filter(|held| (is_long(held) || is_late(held)) && self.may_isolate(*held))
-            .count() as u32
-    }
-
-    /// Whether a back-off is long enough to be the one with which a doubtful death puts off a parking.
-    pub fn may_await_parking(&self, paused: &Paused) -> bool {
-        let began = millis(paused.retry_at_ms) - millis(DOUBT_MS) + self.channel.run.cluster_tolerance;
-        paused.retry_at_ms != 0 && self.possible.iter().any(|death| death.span.start <= began)
-    }
-
-    /// Whether the group's loans may have been isolated in the span.
-    pub fn may_isolate(&self, span: Span) -> bool {
-        self.most_counted(span) >= DEATHS_TO_BACK_OFF
-    }
-
-    /// The part of a span in which the group's next loan may have been its last attempt.
-    pub fn last_attempts(&self, span: Span) -> Option<Span> {
-        let leads_there = |death: &&Death| {
-            span.start <= death.cleared_by
-                && self.may_isolate(Span::at(death.span.start))
-                && self.retry().is_none_or(|retry| retry.parks(self.most_attempts(death)))
-        };
-        let first = self.possible.iter().filter(leads_there).map(|death| death.span.start).min()?;
-        (first < span.end).then(|| Span::new(first.max(span.start), span.end))
-    }
-
-    /// The times at which a death may have had the channel backing off or parked.
+    /// The times at which a death may have had the channel backing off.
     pub fn pauses(&self) -> Vec<Span> {
-        let backoffs = self.possible.iter().filter(|death| self.may_isolate(death.span)).map(|death| {
+        let backoff = |death: &Death| {
+            let level = self.most_counted(death.span).checked_sub(DEATHS_TO_BACK_OFF)?;
+            let factor = BACKOFFS[level.min(BACKOFFS.len() - 1)];
             let longest =
-                self.retry().map_or(FOREVER, |retry| retry.backoff_after(self.most_attempts(death)));
+                self.retry().map_or(FOREVER, |retry| match retry.parks(self.most_attempts(death) - 1) {
+                    true => retry.backoff.max(millis(1_000)).saturating_mul(factor).min(FOREVER),
+                    false => retry.backoff.saturating_mul(factor).min(retry.max_backoff),
+                });
             let end = death.span.end
                 + longest
                 + 2 * self.channel.run.cluster_tolerance
                 + self.channel.run.lateness(death.span);
-            Span::new(death.span.start, end.min(FOREVER))
-        });
-        backoffs.chain(self.parkings()).collect()
-    }
-
-    /// The times at which a death may have had the channel parked.
-    pub fn parkings(&self) -> impl Iterator<Item = Span> {
-        let may_park = |death: &&Death| {
-            self.most_counted(death.span) >= DEATHS_TO_PARK
-                && self.retry().is_none_or(|retry| retry.parks(self.most_attempts(death) - 1))
+            Some(Span::new(death.span.start, end.min(FOREVER)))
         };
-        self.possible.iter().filter(may_park).map(|death| self.parked_until(death))
-    }
-
-    /// Parking lasts until a resume or a delete. So it did not outlast the death if the channel was seen unparked before those.
-    /// The long back-off that comes before the parking if a death is doubtful shows nothing.
-    fn parked_until(&self, death: &Death) -> Span {
-        let lifts = || self.steps().filter(|step| is_lift(step) && step.may_have_effect());
-        let may_lift = lifts().filter(|lift| lift.span.end >= death.span.start).map(|lift| lift.span.start);
-        let may_lift_at = may_lift.fold(FOREVER, Micros::min);
-        let shows_unparked = |step: &Step| match step.operation() {
-            Operation::Attach { outcome: Outcome::Ok(answer), .. } => answer.member.is_some(),
-            Operation::Inspect { outcome: Outcome::Ok(info) } => info.groups.iter().any(|it| {
-                *it.name == *self.group.name
-                    && it.unread > 0
-                    && !it.paused.parked
-                    && !self.may_await_parking(&it.paused)
-            }),
-            _ => false,
-        };
-        let mut meanwhile =
-            self.steps().filter(|step| step.span.start > death.span.end && step.span.end < may_lift_at);
-        let lifted = lifts().filter(|lift| lift.is_ok() && lift.span.start > death.span.end);
-        let lifted_by = lifted.map(|lift| lift.span.end).fold(FOREVER, Micros::min);
-        Span::new(death.span.start, if meanwhile.any(shows_unparked) { death.span.end } else { lifted_by })
+        self.possible.iter().filter_map(backoff).collect()
     }
 
     fn cleared_after(&self, moment: Micros) -> Micros {

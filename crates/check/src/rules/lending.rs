@@ -4,12 +4,10 @@
 //! at the end. A wait counts only against a member that had room and was lent nothing, so a backlog is no
 //! violation, however long.
 
-use std::collections::BTreeSet;
-
 use runnel_proto::Position;
 
 use crate::facts::{Channel, Deaths, Group, Member, Pause, Run, Step};
-use crate::ledger::{LastAttempt, Ledger, Wait};
+use crate::ledger::{Ledger, Wait};
 use crate::promise::Promise;
 use crate::tally::Tally;
 use crate::timeline::{Micros, Span, Spans, moment};
@@ -46,14 +44,6 @@ pub fn note_waits<'a>(channel: &Channel<'a>, group: &Group<'a>, tally: &mut Tall
         if span.end - span.start <= run.patience {
             continue;
         }
-        if has_loans {
-            tally.ledger.last_attempts.extend(deaths.last_attempts(span).map(|span| LastAttempt {
-                topic: channel.topic.into(),
-                group: group.name.into(),
-                channel: channel.name.into(),
-                span,
-            }));
-        }
         let paused = group.pauses.suspensions.touching(span).chain(group.pauses.backoffs.touching(span));
         let mut busy: Vec<Span> =
             paused.map(Pause::span).chain(held.touching(span).copied()).chain(run.unhealed(span)).collect();
@@ -65,8 +55,7 @@ pub fn note_waits<'a>(channel: &Channel<'a>, group: &Group<'a>, tally: &mut Tall
                 tally.ledger.waits.last().filter(|wait| wait.witness.channel() == entry.witness.channel());
             if !last.is_some_and(|wait| wait.span.end == stretch.end && *wait.group == *group.name) {
                 let (group, witness) = (group.name.into(), entry.witness.clone());
-                let may_be_isolated = deaths.may_isolate(stretch);
-                tally.ledger.waits.push(Wait { group, witness, span: stretch, may_be_isolated });
+                tally.ledger.waits.push(Wait { group, witness, span: stretch });
             }
             span.start = stretch.end;
         }
@@ -75,7 +64,7 @@ pub fn note_waits<'a>(channel: &Channel<'a>, group: &Group<'a>, tally: &mut Tall
 
 /// Judges what all channels have left in the ledger.
 pub fn conclude(run: &Run, tally: &mut Tally) {
-    let Ledger { mut loans, waits, last_attempts } = std::mem::take(&mut tally.ledger);
+    let Ledger { mut loans, waits } = std::mem::take(&mut tally.ledger);
     loans.sort_unstable();
     let mut idle: Vec<(&Member, Span)> = Vec::new();
     for member in &run.members.all {
@@ -85,35 +74,14 @@ pub fn conclude(run: &Run, tally: &mut Tally) {
     }
     let idle: Spans<(&Member, Span)> =
         idle.into_iter().map(|(member, span)| (span, (member, span))).collect();
-    for Wait { group, witness, span, may_be_isolated } in &waits {
+    for Wait { group, witness, span } in &waits {
         let (topic, name) = witness.channel().expect("a message is in a channel");
-        let is_of =
-            |member: &Member, place: u32| run.members.all[place as usize].join.client == member.join.client;
-        // Within the `exclusive` times, a client need take nothing while it has any loan.
-        let sat_idle = |&(member, idle): &(&Member, Span), exclusive: &[Span]| {
+        let sat_idle = |&&(member, idle): &&(&Member, Span)| {
             let both = Span::new(span.start.max(idle.start), span.end.min(idle.end));
-            let rivals = exclusive.iter().flat_map(|time| {
-                let own = loans.iter().filter(|(place, _)| is_of(member, *place));
-                let own = own.filter(|(_, loan)| loan.start <= time.end && time.start <= loan.end);
-                own.map(|(_, loan)| Span::new(loan.start.max(time.start), loan.end.min(time.end)))
-            });
-            let busy = run.disturbances(&member.join.client, name, both).chain(rivals);
+            let busy = run.disturbances(&member.join.client, name, both);
             member.covers(topic, group, name) && both.clear_stretch(run.patience, busy).is_some()
         };
-        // An isolated channel waits for a client that has no other isolated loan, which any loan may be.
-        let isolated = Vec::from_iter(may_be_isolated.then_some(*span));
-        let idlers = Vec::from_iter(idle.touching(*span).filter(|it| sat_idle(it, &isolated)));
-        let meanwhile =
-            || last_attempts.iter().filter(|it| it.span.start <= span.end && span.start <= it.span.end);
-        let is_unexplained = |idler: &&&(&Member, Span)| {
-            let own = || run.members.all.iter().filter(|it| is_of(idler.0, it.place));
-            let offered =
-                meanwhile().filter(|it| own().any(|own| own.covers(&it.topic, &it.group, &it.channel)));
-            sat_idle(idler, &Vec::from_iter(offered.map(|it| it.span)))
-        };
-        let clients = BTreeSet::from_iter(idlers.iter().map(|(member, _)| &member.join.client));
-        let surplus = idlers.last().filter(|_| clients.len() > meanwhile().count());
-        if let Some((member, _)) = idlers.iter().find(is_unexplained).or(surplus) {
+        if let Some((member, _)) = idle.touching(*span).find(sat_idle) {
             let what = "a channel was not lent, though a member had room and nothing to do";
             tally.violated(Promise::Lending, what, [witness, &member.event()]);
         }

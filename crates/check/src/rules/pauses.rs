@@ -113,20 +113,13 @@ fn check_attempts<'a>(
     let attempts = paused.attempts as usize;
     let deaths = std::cell::LazyCell::new(|| Deaths::new(channel, group));
     let parking_agrees = || match (paused.parked, retry.parks(paused.attempts)) {
-        (true, false) => {
-            may_be_left_parked
-                || deaths.parkings().any(|it| it.start <= step.span.end && step.span.start <= it.end)
-        }
-        // A death parks later than a fail does: not before the third attempt, nor before one more than the limit.
+        (true, false) => may_be_left_parked,
+        (true, true) => may_be_left_parked || possible().next().is_some(),
+        // Deaths can use up the attempts too, and park nothing.
         (false, true) => {
-            let is_fail = matches!(step.operation(), Operation::Fail { .. });
-            let (limit, shared) = (retry.max_attempts.max(2), deaths.most_shared(step.span));
-            let is_last_chance = paused.attempts <= limit + shared || possible().next().is_some();
-            // If a death is doubtful, the channel is held back in place of that attempt, and parked later.
-            let awaits_parking = paused.attempts <= limit + shared + 1 && deaths.may_await_parking(paused);
-            !is_fail && (is_last_chance || awaits_parking) && deaths.most_counted(step.span) > 0
+            !matches!(step.operation(), Operation::Fail { .. }) && deaths.most_counted(step.span) > 0
         }
-        _ => true,
+        (false, false) => true,
     };
     if attempts < certain().count() && !retry.parks(paused.attempts) {
         let events = certain().take(attempts + 1).map(|attempt| attempt.step.event).chain([step.event]);

@@ -254,28 +254,10 @@ fn join_patiently(story: &mut Story, client: &str, prefix: &str) {
 }
 
 #[test]
-fn a_death_in_a_last_attempt_parks_nothing_only_if_that_can_have_been_shared() {
+fn no_number_of_deaths_parks_a_channel() {
     plant(Fail, "parking does not agree", |story, bug| {
-        lose_workers(story, &[10, 10, if bug { 1_000 } else { 6_000 }]);
-        story.inspect(at(0), at(1)).groups[0].paused = Paused { attempts: 3, ..Paused::default() };
+        lose_workers(story, &[10; 4]);
+        story.inspect(at(0), at(1)).groups[0].paused =
+            Paused { attempts: 4, parked: bug, ..Paused::default() };
     });
-}
-
-#[test]
-fn a_last_attempt_excuses_one_idle_client_of_its_own_pool() {
-    for (workers, prefix) in [(&["x", "y"][..], ""), (&["x"], "other")] {
-        plant(Lending, "was not lent", |story, bug| {
-            lose_workers(story, &[10, 10]);
-            for client in if bug { workers } else { &["x"] } {
-                join_patiently(story, client, if bug { prefix } else { "" });
-                in_channel(story, &format!("other-{client}"), |story| {
-                    story.send(at(1));
-                    borrow(story, client, at(0));
-                    story.take(client, at(1));
-                });
-            }
-            elsewhere(story, |story| _ = story.send(at(1)));
-            story.wait(PATIENCE_MS + 1_000);
-        });
-    }
 }

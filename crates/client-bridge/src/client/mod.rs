@@ -326,7 +326,7 @@ impl Client {
                         deadline,
                         hold,
                         &String::from_utf8_lossy(&fail.reason),
-                        fail.shared,
+                        fail.handler_died,
                     ),
                     other => self.machine.call_hold(at, deadline, hold, translate::hold_operation(other)?),
                 }

@@ -162,9 +162,6 @@ impl Machine {
             _ => Haste::Now,
         };
         call.wire.shard = shard.0;
-        if matches!(call.wire.kind, Some(Kind::Join(_) | Kind::Reattach(_))) {
-            call.wire.shared_loan = self.shared_loan(shard);
-        }
         call.wire.salt = self.salt.stir(now) as u32;
         call.update_times(now);
         let session = self.sessions.get_or_begin(shard);
@@ -212,12 +209,7 @@ impl Machine {
             (Some(Kind::Attach(wire::Attach { loan: Some(loan), .. })), answer) => {
                 self.handle_borrowed(now, MemberId(loan.member), &call, answer)
             }
-            (Some(Kind::Join(join)), answer) => {
-                if matches!(answer, Some(answer::Kind::Done(_) | answer::Kind::PoolSize(_))) {
-                    self.confirm_sharing(&call.wire);
-                }
-                self.handle_joined(now, MemberId(join.member), shard, answer)
-            }
+            (Some(Kind::Join(join)), answer) => self.handle_joined(now, MemberId(join.member), shard, answer),
             (Some(Kind::Attach(_)), Some(answer::Kind::Held(held))) => self.handle_attached(now, &call, held),
             (Some(Kind::Attach(_)), other) => {
                 self.fail(&call, Reply::from_wire(other).err().unwrap_or_else(Failure::unfitting_answer));

@@ -66,18 +66,18 @@ impl Machine {
         caller.id
     }
 
-    /// Like [`call_hold`](Self::call_hold) with [`HoldOperation::Fail`], and says why. A failure is `shared` if another
-    /// loan may have caused it, and then parks nothing.
+    /// Like [`call_hold`](Self::call_hold) with [`HoldOperation::Fail`], and says why. With `handler_died`, it counts as
+    /// a worker's death does, and parks nothing.
     pub fn fail_hold(
         &mut self,
         now: Instant,
         deadline: Instant,
         id: HoldId,
         reason: &str,
-        shared: bool,
+        handler_died: bool,
     ) -> CallId {
         let caller = self.new_caller(deadline);
-        if self.enqueue_for_hold(now, id, crate::operation::fail(reason, None, shared), caller) {
+        if self.enqueue_for_hold(now, id, crate::operation::fail(reason, None, handler_died), caller) {
             self.restart(now, id);
         }
         caller.id

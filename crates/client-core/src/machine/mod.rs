@@ -12,7 +12,6 @@ mod holds;
 mod hosts;
 mod merging;
 mod pools;
-mod quarantine;
 mod room;
 mod routing;
 mod sends;
@@ -142,7 +141,6 @@ pub struct Machine {
     last_member: u64,
     /// The holds that are loans.
     loans: BTreeMap<HoldId, Terms>,
-    quarantine: quarantine::Quarantine,
 }
 
 impl Machine {
@@ -183,7 +181,6 @@ impl Machine {
             retries_before_closing: 0,
             holds: Slab::new(),
             members: BTreeMap::new(),
-            quarantine: quarantine::Quarantine::default(),
             last_member: 0,
             loans: BTreeMap::new(),
         };

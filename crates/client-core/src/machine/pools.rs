@@ -11,7 +11,7 @@ use runnel_proto::{Code, Error, ShardId};
 use super::{Machine, Phase};
 use crate::agenda::{CallNumber, HoldId, MemberId, Output};
 use crate::call::Call;
-use crate::member::{HeadStart, Isolation, Member, Terms};
+use crate::member::{HeadStart, Member, Terms};
 use crate::message::Held;
 use crate::outcome::{Failure, Reply};
 use crate::pool::{Lent, Pool};
@@ -204,13 +204,11 @@ impl Machine {
         let (id, shard, window) = (MemberId(offer.member), ShardId(offer.shard), self.config.window);
         let is_taker =
             self.live_member(id).is_some_and(|member| member.reach.covers(shard) && member.free() > 0);
-        let has_isolated = is_taker && self.keeps_apart(now, &offer);
         let number = self.session(shard).next_number();
         let leave = match self.live_member(id) {
             Some(member) if !member.reach.covers(shard) => !member.belongs_in(shard),
-            Some(_) if has_isolated => false,
             Some(member) if is_taker => {
-                member.borrowing(now, (shard, number), Isolation::new(offer.isolated, offer.last_attempt));
+                member.borrowing(now, (shard, number));
                 let borrow = member.pool.borrow(&offer, window);
                 return self.enqueue(now, shard, Call::new(borrow, None));
             }
@@ -224,15 +222,7 @@ impl Machine {
             None => true,
         };
         let wire::Offer { shard, member, channel, offer, .. } = offer;
-        self.pass(wire::Pass {
-            shard,
-            member,
-            channel,
-            offer,
-            leave,
-            has_isolated,
-            has_last_attempt: self.has_last_attempt(),
-        });
+        self.pass(wire::Pass { shard, member, channel, offer, leave });
     }
 
     /// Only a member's latest join in a shard is awaited, so this is the answer to that one.
@@ -286,8 +276,6 @@ impl Machine {
         let asked = self.live_member(id).and_then(|member| member.borrowed(call));
         let asked = asked.filter(|&asked| now - asked < self.config.borrow_timeout);
         if let Some(answer::Kind::Held(held)) = answer {
-            let isolation = Isolation::new(held.isolated, held.last_attempt);
-            let asked = asked.filter(|_| self.may_begin(id, &borrow.wire, &held));
             let held = Held::from_wire(call.0, held);
             let hold = self.add_hold(&borrow.wire, &held);
             let Some(asked) = asked else {
@@ -295,16 +283,11 @@ impl Machine {
                 return self.tell_of_room(now, id);
             };
             let member = self.member(id);
-            let (channel, terms) = (
-                member.pool.channel(borrow.wire.channel.clone()),
-                Terms::new(now, asked, id, &member.pool, isolation),
-            );
+            let (channel, terms) =
+                (member.pool.channel(borrow.wire.channel.clone()), Terms::new(now, asked, id, &member.pool));
             member.loans += 1;
             member.waiting.push_back((hold, Lent { channel, held, asked }));
             self.loans.insert(hold, terms);
-            if isolation == Isolation::LastAttempt {
-                self.begin_last_attempt(now, id, &borrow.wire, hold);
-            }
             self.announce_member(id);
         }
         self.tell_of_room(now, id);
@@ -333,7 +316,6 @@ impl Machine {
 
     /// A hold has been let go of, which makes room if it was a loan.
     pub(super) fn free_room(&mut self, now: Instant, hold: HoldId) {
-        self.end_last_attempt(hold);
         if let Some(Terms { member: id, .. }) = self.loans.remove(&hold)
             && let Some(member) = self.live_member(id)
         {

@@ -289,42 +289,6 @@ fn after_a_loan_has_overrun_untaken_a_member_borrows_only_what_its_application_a
     assert_eq!([(); 2].map(|()| is_borrowed(&mut stage, &offer)), [true, false]);
 }
 
-fn is_borrowed(stage: &mut Stage, offer: &wire::Offer) -> bool {
-    stage.requests();
-    stage.tell(1, event::Kind::Offer(offer.clone()));
-    stage.requests().iter().any(|request| request.contains("attach"))
-}
-
-#[test]
-fn a_last_attempt_begins_alone_and_gets_company_only_once_its_shard_knows() {
-    let mut stage = Stage::new(config());
-    stage.machine.join(stage.now, Pool::new()).unwrap();
-    stage.settle();
-    stage.opened(1, 1, SESSION);
-    stage.answer(1, 2, done());
-    let ordinary = wire::Offer { shard: 1, member: 1, channel: "chat".into(), ..wire::Offer::default() };
-    let overdue = wire::Offer { overdue: true, ..ordinary.clone() };
-    let isolated = wire::Offer { isolated: true, ..overdue.clone() };
-    let last =
-        wire::Offer { channel: "last".into(), last_attempt: true, solitude: 1_000, ..isolated.clone() };
-
-    assert_eq!([&ordinary, &last].map(|offer| is_borrowed(&mut stage, offer)), [true, false]);
-    assert_eq!([&ordinary, &isolated].map(|offer| is_borrowed(&mut stage, offer)), [false, false]);
-    stage.answer(1, 3, refused(Code::NotAvailable));
-    assert_eq!([&last, &overdue].map(|offer| is_borrowed(&mut stage, offer)), [true, false]);
-    let granted = wire::Held { token: 5, isolated: true, last_attempt: true, ..wire::Held::default() };
-    stage.answer(1, 4, wire::answer::Kind::Held(granted));
-    assert!(!is_borrowed(&mut stage, &overdue));
-    stage.wait(1_000);
-    assert!(!is_borrowed(&mut stage, &ordinary));
-    stage.tell(1, event::Kind::Offer(overdue.clone()));
-    assert!(stage.requests().contains(&"node 1: #5 join".to_owned()));
-    assert!(!is_borrowed(&mut stage, &overdue));
-    stage.answer(1, 5, done());
-    let offers = [&overdue, &ordinary, &isolated, &last];
-    assert_eq!(offers.map(|offer| is_borrowed(&mut stage, offer)), [true, true, false, false]);
-}
-
 #[test]
 fn a_late_token_costs_a_server_no_loan_that_its_leader_has_kept_and_never_its_membership() {
     for (millis_late, lost) in [(2_700, None), (8_000, Some(Code::TokenExpired))] {
@@ -351,31 +315,8 @@ fn a_late_token_costs_a_server_no_loan_that_its_leader_has_kept_and_never_its_me
     }
 }
 
-#[test]
-fn a_handler_whose_loan_has_overrun_is_company_for_another_channel_s_last_attempt() {
-    let mut stage = Stage::new(config());
-    let member = stage.machine.join(stage.now, Pool::new()).unwrap();
-    stage.settle();
-    stage.opened(1, 1, SESSION);
-    stage.answer(1, 2, done());
-    offer(&mut stage, "chat");
-    stage.answer(1, 3, held(5, 0));
-    stage.machine.take_loan(stage.now, member).unwrap().unwrap();
-    stage.interrupt(1, Some(Code::LoanOverrun));
-    let last = wire::Offer {
-        shard: 1,
-        member: 1,
-        isolated: true,
-        last_attempt: true,
-        solitude: 5_000,
-        ..Default::default()
-    };
-    let namesake = stage.machine.join(stage.now, Pool::new().for_group("audit")).unwrap().0;
-    stage.settle();
-    assert!(!is_borrowed(
-        &mut stage,
-        &wire::Offer { member: namesake, channel: "chat".into(), ..last.clone() }
-    ));
-    let offers = ["other", "chat"].map(|name| wire::Offer { channel: name.into(), ..last.clone() });
-    assert_eq!(offers.map(|offer| is_borrowed(&mut stage, &offer)), [false, true]);
+fn is_borrowed(stage: &mut Stage, offer: &wire::Offer) -> bool {
+    stage.requests();
+    stage.tell(1, event::Kind::Offer(offer.clone()));
+    stage.requests().iter().any(|request| request.contains("attach"))
 }

@@ -473,9 +473,11 @@ impl Node {
         for leader in self.workers.shards().filter_map(Shard::leader) {
             leader.pools().add_to(&mut census);
         }
-        let named = self.view.cluster.topics.iter().filter_map(|topic| {
-            let pools = census.remove(&runnel_model::ids::TopicId(topic.id))?;
-            Some(PoolCensus { topic: topic.name.clone(), ..pools })
+        let groups =
+            self.view.cluster.topics.iter().flat_map(|it| it.groups.iter().map(move |group| (it, group)));
+        let named = groups.filter_map(|(topic, group)| {
+            let ids = (runnel_model::ids::TopicId(topic.id), runnel_model::ids::GroupId(group.id));
+            Some(PoolCensus { topic: topic.name.clone(), group: group.name.clone(), ..census.remove(&ids)? })
         });
         named.collect()
     }

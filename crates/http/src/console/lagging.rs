@@ -64,6 +64,7 @@ pub struct Lagging {
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
 enum Kind {
     Parked,
+    BackingOff,
     Behind,
     Answering,
     Suspended,
@@ -77,6 +78,7 @@ impl Found {
                 (Role::Outputs, _) => None,
                 (_, Paused { parked: true, .. }) => Some(Kind::Parked),
                 (_, Paused { suspended_until: 1.., .. }) => Some(Kind::Suspended),
+                (_, Paused { retry_at: 1.., .. }) => Some(Kind::BackingOff),
                 (Role::Conversations, _) if group.holder.is_some() => Some(Kind::Answering),
                 _ => Some(Kind::Behind),
             };

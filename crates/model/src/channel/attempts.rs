@@ -1,51 +1,22 @@
 //! Failed attempts at a group's first unread message: counting them, backing off, parking and skipping.
 //!
-//! An attempt fails when its holder calls `fail`, or when its pool worker dies. A worker has many loans, and its death
-//! does not say which of them killed it. So deaths count against a channel more slowly than calls of `fail` do:
-//!
-//! 1. After the first death the channel is lent again at once.
-//! 2. After the second it backs off, and its loans are **isolated**: a worker prefers to have one such loan at a time.
-//!    That separates the message that kills workers from those that have merely shared two workers with it.
-//! 3. Only the death of an isolated loan's worker can park the channel, and the first death is not held against it.
-//!    That loan is the **last attempt**. It runs alone in its worker, or else its death parks nothing.
-//!
-//! Only an operator ends a parking. So while one of the deaths may yet turn out to have been a cut, the channel is not
-//! parked, but backs off for as long as that worker could come back.
-
-use std::time::Duration;
+//! An attempt fails when its holder calls `fail`, or when [its pool worker dies](super::deaths). Only `fail` parks.
 
 use runnel_proto::wire::Topic;
 use runnel_proto::{Code, Position, Token};
 
-use super::{Cursor, Record};
+use super::{Cursor, Death, Record, format7};
 use crate::ids::{GroupId, LogTime, SessionId};
 
-/// A channel's loans are isolated once this many workers have died with its first unread message.
-const DEATHS_BEFORE_ISOLATION: u8 = 2;
-const TIMEOUT: Duration = Duration::from_secs(5);
-const WORKER_DIED: &str = "the worker died or froze, or it lost its connection and did not reconnect";
-/// How long a doubtful death can keep a channel from being parked. A session outlasts its connection by as much.
-const BACKOFF_BEFORE_PARKING: LogTime = 600_000;
-
-/// What the leader knows of a worker's death, for one of its loans.
+/// Why a holder calls `fail`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Evidence {
-    /// It has closed its connection, or it is silent although its machine answers.
-    Certain,
-    /// It is silent, and may only be cut off.
-    Doubtful,
-    /// Either of those, but the worker had said that it runs other loans beside this last attempt.
-    Shared,
-}
-
-/// The death of a worker that was still running a loan which had overrun.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct LateDeath {
-    pub session: SessionId,
-    /// The group's first unread message when the loan was recalled.
-    pub message: Position,
-    pub was_last_attempt: bool,
-    pub evidence: Evidence,
+pub enum FailCause {
+    /// It could not handle the message.
+    Message,
+    /// Its handler runs in another process, which has died. That counts as a worker's death does.
+    Death(Death),
+    /// Another of its loans may have been at fault. See [`format7`].
+    SharedInFormat7,
 }
 
 impl Record {
@@ -71,12 +42,12 @@ impl Record {
         }
     }
 
-    /// Counts an attempt at a hold's next message, and backs off or parks. A `shared` one never parks.
+    /// Counts an attempt at a hold's next message, and backs off or parks.
     pub fn fail(
         &mut self,
         hold: (GroupId, Token, SessionId),
         reason: &str,
-        shared: bool,
+        cause: FailCause,
         topic: &Topic,
         now: LogTime,
     ) -> Result<Cursor, Code> {
@@ -88,86 +59,16 @@ impl Record {
         if cursor.has_committed_parked_message() {
             return Err(Code::WrongPosition);
         }
-        cursor.back_off(topic, now);
-        cursor.attempts = cursor.attempts.saturating_add(1);
-        let is_used_up = topic.max_attempts != 0 && cursor.attempts >= topic.max_attempts;
-        cursor.parked |= is_used_up && !shared;
-        if is_used_up && shared {
-            // That makes the next loan a last attempt, and doubles its time alone.
-            cursor.worker_deaths = cursor.worker_deaths.max(DEATHS_BEFORE_ISOLATION).saturating_add(1);
+        (cursor.may_fail_late, cursor.awaits_parking, cursor.is_crash_looping) = (false, false, false);
+        match cause {
+            FailCause::Message => cursor.parked |= cursor.count_failure(topic, now),
+            FailCause::Death(death) => cursor.count_death(death, true, topic, now),
+            FailCause::SharedInFormat7 => format7::count_shared_failure(cursor, topic, now),
         }
-        (cursor.may_fail_late, cursor.awaits_parking) = (false, false);
         cursor.hand_back();
         let failed = *cursor;
         self.set_failure_reason(hold.0, reason);
         Ok(failed)
-    }
-
-    /// Ends a loan whose worker has died, and counts an attempt. Returns false if the loan had ended already.
-    pub fn abandon(
-        &mut self,
-        group: GroupId,
-        token: Token,
-        evidence: Evidence,
-        topic: &Topic,
-        now: LogTime,
-    ) -> bool {
-        let is_that_loan =
-            |cursor: &&mut Cursor| cursor.group == group && cursor.token() == token && cursor.is_lent();
-        let Some(cursor) = self.cursors.iter_mut().find(is_that_loan) else { return false };
-        cursor.release();
-        cursor.count_death(evidence, topic, now);
-        self.set_failure_reason(group, WORKER_DIED);
-        true
-    }
-
-    /// Counts a death against a loan that had overrun, if its message is still the next. Says whether it did.
-    pub fn blame(&mut self, group: GroupId, death: LateDeath, topic: &Topic, now: LogTime) -> bool {
-        let life = self.life;
-        let is_next =
-            |it: &&mut Cursor| it.group == group && Position::new(life, it.committed + 1) == death.message;
-        let Some(cursor) = self.cursors.iter_mut().find(is_next) else { return false };
-        let mut counted = *cursor;
-        counted.count_death(death.evidence, topic, now);
-        // Only a loan that began as a last attempt runs alone. So no other may park the channel, or become a last attempt.
-        let wrongs_company = cursor.is_last_attempt(topic) && !death.was_last_attempt
-            || counted.is_last_attempt(topic) && cursor.owner.is_some();
-        if cursor.parked || cursor.awaits_parking || wrongs_company {
-            return false;
-        }
-        *cursor = counted;
-        self.set_failure_reason(group, WORKER_DIED);
-        true
-    }
-
-    /// Parks a group that awaits that and whose back-off is over, in place of lending it. Says whether it did.
-    pub fn park_if_due(&mut self, group: GroupId) -> bool {
-        let is_due = |it: &&mut Cursor| it.group == group && it.awaits_parking && it.retry_at == 0;
-        let Some(cursor) = self.cursors.iter_mut().find(is_due) else { return false };
-        (cursor.awaits_parking, cursor.parked) = (false, true);
-        true
-    }
-
-    /// Takes back a death that was counted against `message`, if that is still the group's first unread one and the
-    /// channel is not parked. Says whether it did. A channel that awaits parking has had one death too many, and goes on.
-    pub fn acquit(&mut self, group: GroupId, message: Position, was_doubtful: bool) -> bool {
-        let life = self.life;
-        let is_charged = |cursor: &&mut Cursor| {
-            let is_next = cursor.group == group && Position::new(life, cursor.committed + 1) == message;
-            is_next && cursor.worker_deaths > 0 && !cursor.parked
-        };
-        let Some(cursor) = self.cursors.iter_mut().find(is_charged) else { return false };
-        (cursor.attempts, cursor.worker_deaths) =
-            (cursor.attempts.saturating_sub(1), cursor.worker_deaths - 1);
-        cursor.doubtful_deaths =
-            cursor.doubtful_deaths.saturating_sub(was_doubtful.into()).min(cursor.worker_deaths);
-        if std::mem::take(&mut cursor.awaits_parking) {
-            cursor.retry_at = 0;
-        }
-        if cursor.attempts == 0 {
-            self.set_failure_reason(group, "");
-        }
-        true
     }
 
     /// Commits a group's first unread message for an operator, and ends the back-off or parking that it caused.
@@ -221,24 +122,16 @@ impl Record {
 }
 
 impl Cursor {
-    fn count_death(&mut self, evidence: Evidence, topic: &Topic, now: LogTime) {
-        if self.worker_deaths > 0 && self.owner.is_none() {
-            self.back_off(topic, now);
-        }
-        self.doubtful_deaths = self.doubtful_deaths.saturating_add((evidence == Evidence::Doubtful).into());
-        if self.is_last_attempt(topic) && evidence != Evidence::Shared {
-            if self.doubtful_deaths == 0 {
-                self.parked = true;
-            } else {
-                (self.awaits_parking, self.retry_at) = (true, now.saturating_add(BACKOFF_BEFORE_PARKING));
-            }
-        }
+    /// Counts a `fail` and backs off. Says whether the attempts are used up.
+    pub(super) fn count_failure(&mut self, topic: &Topic, now: LogTime) -> bool {
+        self.back_off(topic, now);
         self.attempts = self.attempts.saturating_add(1);
-        self.worker_deaths = self.worker_deaths.saturating_add(1);
+        (1..=self.attempts).contains(&topic.max_attempts)
     }
 
     pub(super) fn clear_attempts(&mut self) {
-        (self.attempts, self.worker_deaths, self.doubtful_deaths, self.awaits_parking) = (0, 0, 0, false);
+        (self.attempts, self.worker_deaths, self.repeated_deaths, self.lasted) = (0, 0, 0, 0);
+        (self.is_crash_looping, self.doubtful_deaths, self.awaits_parking) = (false, 0, false);
     }
 
     /// Whether the group is parked for a message that its holder has committed since. The next message is not to blame,
@@ -247,26 +140,8 @@ impl Cursor {
         self.parked && self.attempts == 0
     }
 
-    /// Whether a loan of this cursor should be its worker's only isolated one.
-    pub fn needs_isolation(&self) -> bool {
-        self.worker_deaths >= DEATHS_BEFORE_ISOLATION
-    }
-
-    /// Whether the death of the next worker to have this cursor would park it.
-    pub fn is_last_attempt(&self, topic: &Topic) -> bool {
-        topic.max_attempts != 0 && self.attempts >= topic.max_attempts && self.needs_isolation()
-    }
-
-    /// How long the channel waits for a worker that can keep it apart, before it is offered as overdue.
-    ///
-    /// The wait doubles with each death, so a job that keeps dying beside a poison message in the end outlasts that one's wait.
-    /// A last attempt is left alone for as long, so a message that kills slowly is in the end alone when it does.
-    pub fn patience(&self) -> Duration {
-        TIMEOUT * (1 << self.worker_deaths.saturating_sub(DEATHS_BEFORE_ISOLATION).min(16))
-    }
-
     /// Starts the back-off for an attempt that has not been counted yet.
-    fn back_off(&mut self, topic: &Topic, now: LogTime) {
+    pub(super) fn back_off(&mut self, topic: &Topic, now: LogTime) {
         let backoff = topic.backoff.saturating_mul(1 << self.attempts.min(40)).min(topic.max_backoff);
         self.retry_at = now.saturating_add(backoff).saturating_add(1);
     }

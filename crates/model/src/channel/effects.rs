@@ -23,14 +23,15 @@ impl Record {
         }
     }
 
-    /// Whether the effects would end a parking or a holder's suspension.
+    /// Whether the effects would end a parking, a crash loop or a holder's suspension.
     pub fn would_wake(&self, group: GroupId, effects: &Effects) -> bool {
         let (Some(Group::Wake(wake)), Some(&before)) = (effects.group, self.cursor(group)) else {
             return false;
         };
         let mut after = before;
         after.wake(wake);
-        (after.parked, after.paused().suspended_until) != (before.parked, before.paused().suspended_until)
+        let pauses = |it: Cursor| (it.parked, it.is_crash_looping, it.paused().suspended_until);
+        pauses(after) != pauses(before)
     }
 
     /// Has the effects of an append whose messages have been pushed.

@@ -14,7 +14,8 @@
 //! before  11 | active_at - served_before_loan, likewise
 //! skip    7 | 2 * round_after_skip + may_fail_late, only if that is not 0
 //! failure 6 | deaths | reason, only if there is either
-//! deaths  worker_deaths + 256 * doubtful_deaths + 65536 * awaits_parking
+//! deaths  from the lowest byte up: worker_deaths, doubtful_deaths, awaits_parking + 2 * is_crash_looping, repeated_deaths,
+//!         and four bytes of lasted
 //! timed   12 + is_operator_s_time | until_time | overtime, only if a suspension is until a time of day
 //! rare    0, or 1 + parked | round | suspended_until | retry_at | attempts,
 //!         or under an operator's suspension 4 + parked | the same | operator_suspended_until,
@@ -141,8 +142,9 @@ impl Record {
             let reason = self.failure_reason(cursor);
             if cursor.worker_deaths != 0 || !reason.is_empty() {
                 out.push(FAILURE);
-                let deaths = [cursor.worker_deaths, cursor.doubtful_deaths, cursor.awaits_parking.into(), 0];
-                out.number(u32::from_le_bytes(deaths));
+                let flags = u8::from(cursor.awaits_parking) + 2 * u8::from(cursor.is_crash_looping);
+                let deaths = [cursor.worker_deaths, cursor.doubtful_deaths, flags, cursor.repeated_deaths];
+                out.number(u64::from(u32::from_le_bytes(deaths)) | u64::from(cursor.lasted) << 32);
                 out.string(reason.as_bytes());
             }
             if cursor.until_time != 0 {
@@ -261,9 +263,10 @@ impl Record {
                 paused = reader.number()?;
             }
             if paused == FAILURE {
-                let [deaths, doubtful, awaits_parking, _] = reader.number::<u32>()?.to_le_bytes();
+                let [deaths, doubtful, flags, repeated, lasted @ ..] = reader.number::<u64>()?.to_le_bytes();
                 (cursor.worker_deaths, cursor.doubtful_deaths) = (deaths, doubtful);
-                cursor.awaits_parking = awaits_parking != 0;
+                (cursor.awaits_parking, cursor.is_crash_looping) = (flags & 1 != 0, flags & 2 != 0);
+                (cursor.repeated_deaths, cursor.lasted) = (repeated, u32::from_le_bytes(lasted));
                 let reason = str::from_utf8(reader.string()?).map_err(|_| Malformed)?;
                 record.set_failure_reason(cursor.group, reason);
                 paused = reader.number()?;

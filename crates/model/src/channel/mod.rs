@@ -10,10 +10,12 @@ mod attempts;
 mod backlog;
 mod borrowed;
 mod cold;
+mod deaths;
 mod effects;
 mod encoding;
 mod eras;
 mod form;
+pub mod format7;
 mod generations;
 mod lead;
 mod lease;
@@ -29,9 +31,10 @@ use runnel_proto::{Position, wire};
 use smallvec::SmallVec;
 
 pub use appending::{Terms, is_accepted};
-pub use attempts::{Evidence, LateDeath};
+pub use attempts::FailCause;
 pub use backlog::Backlog;
 pub use borrowed::Borrowed;
+pub use deaths::{Death, Evidence, Overrun};
 pub use encoding::{decode_run, encode_run};
 pub use eras::{Era, Eras};
 pub use form::{decode_form, encode_form};
@@ -133,9 +136,15 @@ pub struct Cursor {
     pub attempts: u32,
     /// How many of those attempts ended with the death of a pool worker.
     pub worker_deaths: u8,
-    /// How many of those deaths rest on [doubtful](Evidence::Doubtful) evidence.
+    /// How many of the latest deaths in a row came as far into their loans as the one before them.
+    pub repeated_deaths: u8,
+    /// For how many milliseconds the loan had run that the latest death ended.
+    pub lasted: u32,
+    /// Deaths have made its back-off long, and it has not been lent since.
+    pub is_crash_looping: bool,
+    /// How many of the deaths that [`format7`] counted rest on doubtful evidence.
     pub doubtful_deaths: u8,
-    /// Deaths have used up its attempts, but one of them is doubtful. It is parked after its back-off, unless one is taken back.
+    /// [`format7`] has decided to park it after its back-off, unless a death is taken back.
     pub awaits_parking: bool,
     /// Waits for `resume` or `skip`.
     pub parked: bool,
@@ -335,6 +344,7 @@ impl Record {
             leased_until: self.leased_until(),
             // One with nothing unread holds nothing up, and will die unseen.
             is_parked: is_unread && self.cursors.iter().any(|cursor| cursor.parked),
+            is_crash_looping: is_unread && self.cursors.iter().any(|cursor| cursor.is_crash_looping),
         })
     }
 
@@ -356,18 +366,10 @@ impl Record {
         cursor.loan().map_or(self.last, |loan| self.last.min(loan.until))
     }
 
-    /// What a holder is told of its hold. Only the topic can say whether a loan is the last attempt.
+    /// What a holder is told of its hold.
     pub fn to_held(&self, cursor: &Cursor) -> wire::Held {
         let committed = self.exists().then(|| self.position(cursor.committed));
-        let isolated = cursor.is_lent() && cursor.needs_isolation();
-        wire::Held {
-            token: cursor.token().0,
-            committed,
-            round: cursor.round,
-            paused: Some(cursor.paused()),
-            isolated,
-            last_attempt: false,
-        }
+        wire::Held { token: cursor.token().0, committed, round: cursor.round, paused: Some(cursor.paused()) }
     }
 
     /// The newest messages and where they lie.

@@ -402,7 +402,8 @@ impl Record {
         let until = cursor.committed.saturating_add(turn.max(1));
         let served_at = cursor.served_at;
         self.give_to(group, Owner { token, tenure: Tenure::Loan(Loan { session, until }) }, now)?;
-        self.check_fencing_token(group, token, session)?.served_before_loan = served_at;
+        let cursor = self.check_fencing_token(group, token, session)?;
+        (cursor.served_before_loan, cursor.is_crash_looping) = (served_at, false);
         Ok(())
     }
 
@@ -450,9 +451,7 @@ impl Record {
             cursor.may_fail_late &= position.seq < cursor.committed.max(1);
             if position.seq > cursor.committed {
                 cursor.committed = position.seq;
-                if cursor.awaits_parking {
-                    cursor.retry_at = 0;
-                }
+                cursor.end_crash_loop();
                 cursor.clear_attempts();
             }
             if cursor.loan().is_some_and(|loan| cursor.committed >= loan.until.min(last)) {

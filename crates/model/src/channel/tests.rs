@@ -91,11 +91,19 @@ impl Shard {
             }),
             "operator_resume" => record.cursors[0].resume(Requester::Operator)?,
             "resume" => record.check_fencing_token(hold.0, hold.1, hold.2)?.resume(Requester::Holder)?,
-            "fail" => drop(record.fail(hold, "", false, &settings, now)?),
+            "fail" => drop(record.fail(hold, "", super::FailCause::Message, &settings, now)?),
             "abandon" => record
-                .abandon(hold.0, hold.1, super::Evidence::Certain, &settings, now)
+                .abandon(hold.0, hold.1, super::Death { lasted: b as u32, jitter: 0 }, &settings, now)
                 .then_some(())
                 .ok_or(Code::HoldLost)?,
+            "abandon_in_format_7" => {
+                let death =
+                    super::format7::Death { evidence: super::format7::Evidence::Certain, overrun: None };
+                record
+                    .count_death_of_format_7((hold.0, hold.1), death, &settings, now)
+                    .then_some(())
+                    .ok_or(Code::HoldLost)?
+            }
             "skip" => record.skip(GroupId(1), runnel_proto::Position::new(a, b), now)?,
             "delete" => record.delete(a == 1)?,
             other => panic!("no such verb as {other}"),
@@ -138,11 +146,11 @@ impl Shard {
             18 => {
                 record.check_fencing_token(hold.0, hold.1, hold.2)?.suspend(Requester::Operator, now + 1 + b)
             }
-            19 => drop(record.fail(hold, "it broke", false, &settings, now)?),
+            19 => drop(record.fail(hold, "it broke", super::FailCause::Message, &settings, now)?),
             20 => drop(record.abandon(
                 hold.0,
                 hold.1,
-                [super::Evidence::Certain, super::Evidence::Doubtful][now as usize % 2],
+                super::Death { lasted: 1_000 * (now as u32 % 2), jitter: now as u8 },
                 &settings,
                 now,
             )),

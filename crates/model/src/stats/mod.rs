@@ -42,6 +42,8 @@ pub struct Stats {
     unread_bytes: u64,
     #[prost(uint64, tag = "5")]
     parked: u64,
+    #[prost(uint64, tag = "3440")]
+    crash_looping: u64,
     /// All that have been counted and have died or been deleted, but for those still in `dying`.
     #[prost(uint64, tag = "6")]
     deaths: u64,
@@ -150,6 +152,7 @@ pub struct Entry {
     /// When the last of its leases lapses, or 0.
     pub(crate) leased_until: LogTime,
     pub(crate) is_parked: bool,
+    pub(crate) is_crash_looping: bool,
 }
 
 impl Entry {
@@ -212,6 +215,7 @@ impl Stats {
             self.unread_bytes = self.unread_bytes.saturating_sub(entry.unread_bytes);
             self.borrowed_bytes = self.borrowed_bytes.saturating_sub(entry.borrowed_bytes);
             self.parked = self.parked.saturating_sub(entry.is_parked.into());
+            self.crash_looping = self.crash_looping.saturating_sub(entry.is_crash_looping.into());
         }
         let Some(entry) = after else { return };
         match entry.kind {
@@ -228,6 +232,7 @@ impl Stats {
         self.unread_bytes += entry.unread_bytes;
         self.borrowed_bytes += entry.borrowed_bytes;
         self.parked += u64::from(entry.is_parked);
+        self.crash_looping += u64::from(entry.is_crash_looping);
     }
 
     /// A record has got so many more unread bytes, and its [`Entry`] is otherwise as it was.
@@ -400,6 +405,7 @@ impl Stats {
         sum.unread_bytes += self.unread_bytes;
         sum.suspended_channels += self.suspended.count_from(now);
         sum.parked_channels += self.parked;
+        sum.crash_looping_channels += self.crash_looping;
         let age = now.saturating_sub(self.unread.earliest().unwrap_or(NEVER));
         sum.oldest_unread_age = sum.oldest_unread_age.max(age);
         sum.is_incomplete |= self.recount != 0;

@@ -42,6 +42,7 @@ fn bytes_after_a_split(is_backlog_found: bool) -> u64 {
         suspended_until: 0,
         leased_until: 0,
         is_parked: false,
+        is_crash_looping: false,
     };
     let mut lower = Stats::default();
     for bytes in [0; 2_000].into_iter().chain([BACKLOG]) {

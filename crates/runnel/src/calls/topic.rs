@@ -59,9 +59,8 @@ pub struct Settings {
     /// A message that has been read stays replayable this long, such as 1h or forever
     #[arg(long, value_name = "DURATION", value_parser = units::parse_duration)]
     history: Option<u64>,
-    // A limit stops a message that kills its workers. Without one that counted deaths, a message killed 13
-    // workers in 40 s, and with 3 it kills four (journal 277). It is off, except for turns, because a parked
-    // channel waits for an operator. Set it for pools whose messages may be poison.
+    // Without a limit, a message that kills its workers kills one in each `max_backoff` for ever (journal 3440). It is
+    // off, except for turns, because a parked channel waits for an operator. Set it for pools whose messages may be poison.
     /// A channel is parked after this many failures in a row. 0 means no limit
     #[arg(long, value_name = "N")]
     max_attempts: Option<u32>,

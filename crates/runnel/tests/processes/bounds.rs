@@ -84,7 +84,7 @@ async fn a_failures_reason_is_shown_only_to_whoever_may_consume_for_its_group() 
         .call(
             "chat",
             hold,
-            call::Kind::Fail(wire::Fail { reason: "secret".into(), round: None, shared: false }),
+            call::Kind::Fail(wire::Fail { reason: "secret".into(), round: None, handler_died: false }),
         )
         .unwrap();
     let other_group =

@@ -91,12 +91,52 @@ async fn suspended_channels_are_no_backlog_and_hide_none_and_a_full_pool_shows()
     assert!(figure("oldest_due_age_seconds") < figure("oldest_unread_age_seconds"));
     let worker = client.join(Pool::new().room(1)).unwrap();
     until("channels queue", async || figure("pool_queued_channels") > 0.0).await;
-    assert_eq!(figure("pool_members{topic=\"default\"}"), 1.0);
+    assert_eq!(figure("pool_members{topic=\"default\",group=\"default\"}"), 1.0);
     drop(worker);
     for name in &neighbours[1..] {
         client.delete(name.clone(), true).await.unwrap();
     }
     until("all is well", async || figure("oldest_due_age_seconds") + figure("pool_members") == 0.0).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn another_group_passes_for_no_server_of_turns_and_neither_adds_nor_hides_a_due_turn() {
+    let (cluster, http) = watched_cluster(1);
+    let client = cluster.builder().connect().await.unwrap();
+    let change = TopicChange {
+        name: "default".into(),
+        history: Some(runnel_client::NEVER),
+        holds_turns: Some(true),
+        add_groups: vec!["billing".into()],
+        ..Default::default()
+    };
+    client.set_topic(change).await.unwrap();
+    let figure = |name| Scrape::of(&http).sum(name);
+    let billed = |name| runnel_client::Channel::from(name).for_group("billing");
+    let answered = client.send("answered", "hello").await.unwrap();
+    client.attach("answered").await.unwrap().commit(answered).await.unwrap();
+    for name in ["due", "also due"] {
+        client.send(name, "hello").await.unwrap();
+        client.suspend_for(billed(name), Duration::MAX).await.unwrap();
+    }
+    until("two turns are due", async || figure("due_turns") == 2.0).await;
+
+    let _billing = client.join(Pool::new().for_group("billing")).unwrap();
+    until("billing has a member", async || {
+        figure("pool_members{topic=\"default\",group=\"billing\"}") == 1.0
+    })
+    .await;
+    assert_eq!(figure("pool_members{topic=\"default\",group=\"default\"}"), 0.0);
+
+    let page = probe(http[0], "/metrics").unwrap().1;
+    let mut families = std::collections::BTreeSet::new();
+    for family in page.lines().filter_map(|line| line.strip_prefix("# TYPE ")?.split(' ').next()) {
+        assert!(families.insert(family), "OpenMetrics forbids a second family {family}");
+    }
+
+    let unbilled = client.inspect("answered").await.unwrap().last.unwrap();
+    client.skip(billed("answered"), unbilled).await.unwrap();
+    assert_eq!(client.inspect("answered").await.unwrap().last, Some(unbilled), "the skip has left a record");
 }
 
 #[tokio::test(flavor = "multi_thread")]

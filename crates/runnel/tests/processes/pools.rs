@@ -293,10 +293,9 @@ async fn a_large_pool_s_only_idle_member_gets_the_jobs_of_every_shard() {
     }
 }
 
-/// This bug is open, and is among the known issues. The test runs itself as the worker.
+/// The test runs itself as the worker.
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "SIGTERM has cost an attempt")]
-async fn sigterm_costs_a_rust_worker_s_job_no_attempt() {
+async fn a_job_goes_on_unaided_although_sigterm_keeps_killing_its_workers() {
     const SERVERS: &str = "SERVERS_OF_THE_WORKER";
     if let Ok(servers) = std::env::var(SERVERS) {
         let builder = runnel_client::Client::builder().servers([servers]).deadline(PATIENCE);
@@ -309,11 +308,20 @@ async fn sigterm_costs_a_rust_worker_s_job_no_attempt() {
     let client = cluster.client().await;
     send_numbers(&client, "job", 1).await;
     let mut command = std::process::Command::new(std::env::current_exe().unwrap());
-    command.args(["--exact", "pools::sigterm_costs_a_rust_worker_s_job_no_attempt", "--nocapture"]);
-    let mut worker = program::Running::start(command.env(SERVERS, cluster.addresses()[0].to_string()));
-    worker.read_until("borrowed");
-    worker.signal(rustix::process::Signal::TERM);
+    command.args([
+        "--exact",
+        "pools::a_job_goes_on_unaided_although_sigterm_keeps_killing_its_workers",
+        "--nocapture",
+    ]);
+    command.env(SERVERS, cluster.addresses()[0].to_string());
+    let change =
+        runnel_client::TopicChange { name: "default".into(), max_attempts: Some(1), ..Default::default() };
+    client.set_topic(change).await.unwrap();
+    for _ in 0..3 {
+        let mut worker = program::Running::start(&mut command);
+        worker.read_until("borrowed");
+        worker.signal(rustix::process::Signal::TERM);
+    }
     let _loan = borrow(&mut client.join(Pool::new()).unwrap()).await;
-    let paused = client.inspect("job").await.unwrap().groups[0].paused.unwrap();
-    assert_eq!(paused.attempts, 0, "SIGTERM has cost an attempt");
+    assert!(!client.inspect("job").await.unwrap().groups[0].paused.unwrap().parked);
 }

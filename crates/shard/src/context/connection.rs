@@ -27,8 +27,6 @@ pub struct SharedConnection {
     pub heard_at: SharedInstant,
     /// When the latest [probe](super::probes) was sent that its machine, or each of its relays, has answered.
     pub acknowledged_at: SharedInstant,
-    /// When a probe was last answered so late that a cut may just have ended.
-    pub reachable_since: SharedInstant,
     /// When its relay last said that its machine acknowledges nothing.
     pub unreachable_at: SharedInstant,
     pub(super) backlog: Backlog,

@@ -16,8 +16,6 @@ use super::{Context, NodeEvent, ReadContext};
 
 /// A relay repeats its report after each [`PROBE_TIMEOUT`] for as long as it is true, so an older one has lapsed.
 const REPORT_LIFETIME: Duration = Duration::from_millis(1_250);
-/// A probe whose answer takes this long may have been lost in a cut, and sent again.
-const PROBE_MISSED: Duration = Duration::from_millis(400);
 /// How long a node exchanges heartbeats with a relay for the sake of one probe.
 pub const RELAY_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -64,9 +62,6 @@ impl Context<'_> {
                 false => is_acknowledged(*id, now - probe.sent_at),
             };
             if is_answered {
-                if now >= probe.sent_at + PROBE_MISSED {
-                    client.shared.reachable_since.advance_to(now);
-                }
                 client.shared.acknowledged_at.advance_to(probe.sent_at);
             }
             !is_answered && (!client.is_relayed || now < probe.sent_at + RELAY_TIMEOUT)

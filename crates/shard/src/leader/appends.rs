@@ -42,17 +42,23 @@ fn check(append: &wire::Append, topic: &Topic) -> Result<(), Error> {
     }
 }
 
-/// In a topic that holds turns, a skip is logged as an append of a record that tells of it. Readers and workers then
-/// find it in its order among the stops.
+/// Whether this is the group that answers a topic's turns. Any other reads the topic as a plain one.
+pub fn answers_turns(topic: &Topic, group: GroupId) -> bool {
+    topic.holds_turns
+        && topic.groups.iter().any(|it| it.id == group.0 && it.name == runnel_proto::name::DEFAULT)
+}
+
+/// For the group that answers turns, a skip is logged as an append of a record that tells of it. Readers and workers
+/// then find it in its order among the stops.
 pub fn encode_skip(
     Target { key, group }: Target,
     (message, expected_generation): (Position, Option<u64>),
-    holds_turns: bool,
+    leaves_record: bool,
     cx: &mut LeaderContext,
 ) -> Vec<u8> {
     let body = format!(r#"{{"type":"skip","seq":{}}}"#, message.seq).into();
     let append = wire::Append {
-        messages: Vec::from_iter(holds_turns.then(|| wire::Send { body, headers: Vec::new() })),
+        messages: Vec::from_iter(leaves_record.then(|| wire::Send { body, headers: Vec::new() })),
         expected_generation,
         effects: Some(wire::Effects { group: Some(Group::Skip(message)), trim_through: None }),
         ..wire::Append::default()

@@ -7,12 +7,10 @@
 
 use std::time::Duration;
 
-use runnel_model::channel::Evidence;
 use runnel_model::command::Command;
 use runnel_model::ids::{ConnectionId, Map, SessionId, SubjectId};
 use runnel_model::time::Instant;
 use runnel_proto::Error;
-use runnel_proto::Token;
 use runnel_proto::wire::Call;
 
 use super::budget::{Budget, too_many_outcomes};
@@ -47,8 +45,6 @@ pub struct Binding {
     /// Until then, pools leave the session's channels alone, because it has lately had deferred holds.
     pub expected_until: Instant,
     pub attempt: u64,
-    /// The fencing token of the latest last attempt beside which the client runs other loans.
-    pub shared_loan: u64,
     /// As its latest `Open` said.
     pub detaches_overruns: bool,
     /// When the session last lost its connection, or last had a request to come back that stopped waiting for this leader.
@@ -58,11 +54,6 @@ pub struct Binding {
 }
 
 impl Binding {
-    /// What the client's death proves against its loan with this fencing token.
-    pub fn evidence_against(&self, token: Token, of_death: Evidence) -> Evidence {
-        if token.0 == self.shared_loan { Evidence::Shared } else { of_death }
-    }
-
     /// Whether the client is back on a new connection, whose `Open` has been read and waits for the log.
     pub fn is_back(&self, clients: &Clients) -> bool {
         self.opener.is_some_and(|new| Some(new) != self.connection && clients.all.contains_key(&new))
@@ -285,11 +276,6 @@ impl Bindings {
         binding.seen_at = now;
         binding.generation += 1;
         Some(session)
-    }
-
-    /// Raises [`Binding::shared_loan`]. A call that is repeated may name an earlier loan.
-    pub fn note_shared_loan(&mut self, session: SessionId, token: u64) {
-        self.by_session.entry(session).and_modify(|it| it.shared_loan = it.shared_loan.max(token));
     }
 
     pub fn set_detaches_overruns(&mut self, session: SessionId, does: bool) {

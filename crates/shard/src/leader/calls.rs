@@ -6,6 +6,7 @@ use bytes::Bytes;
 use prost::Message;
 use runnel_cluster::control;
 use runnel_cluster::peer::Health;
+use runnel_model::channel::FailCause;
 use runnel_model::channel::Key;
 use runnel_model::command::{Action, Change, Command, Origin};
 use runnel_model::fingerprint::Fingerprint;
@@ -16,7 +17,7 @@ use runnel_proto::limits::{MAX_AWAITED, MAX_HEADERS};
 use runnel_proto::wire::{Attach, Call, Join, Send, Suspend, call, suspend};
 use runnel_proto::{Code, Error, ShardId, Token, limits};
 
-use super::appends::encode_skip;
+use super::appends::{answers_turns, encode_skip};
 use super::bindings::Binding;
 use super::deferred::DeferredCall;
 use super::intake::{Leave, check_intake, take_share};
@@ -185,9 +186,6 @@ impl Leading<'_> {
         if token != Token(0) {
             self.recall_if_late(reply_to.connection, call)?;
         }
-        if call.shared_loan != 0 {
-            self.parts.bindings.note_shared_loan(reply_to.session, call.shared_loan);
-        }
         let reason;
         let change = match kind {
             call::Kind::Send(send) => return self.send(reply_to, call, send),
@@ -209,7 +207,10 @@ impl Leading<'_> {
                 Change::Fail {
                     reason: limits::kept_reason(&reason),
                     round: fail.round.filter(|&it| it < u64::MAX),
-                    shared: fail.shared,
+                    cause: match fail.handler_died {
+                        true => FailCause::Death(self.death_of_handler(reply_to.connection, call)),
+                        false => FailCause::Message,
+                    },
                 }
             }
             call::Kind::Skip(message) => Change::Skip(*message),
@@ -243,12 +244,12 @@ impl Leading<'_> {
         let target = target(call, kind, &self.cx)?;
         // Only an append's entry has room for a record of the skip, or for a generation.
         if let Change::Skip(message) = change
-            && let holds_turns = topic_of_channel(call, &self.cx)?.holds_turns
+            && let leaves_record = answers_turns(topic_of_channel(call, &self.cx)?, target.group)
             && let generation =
                 call.skip_generation.filter(|&it| it != 0 || self.cx.state.summary.generation() != 0)
-            && (holds_turns || generation.is_some())
+            && (leaves_record || generation.is_some())
         {
-            let bytes = encode_skip(target, (message, generation), holds_turns, &mut self.cx);
+            let bytes = encode_skip(target, (message, generation), leaves_record, &mut self.cx);
             self.log(reply_to, call, Action::Append(&bytes))?;
             self.await_outcome(reply_to, call, Condition::Fence, None);
             return Ok(());

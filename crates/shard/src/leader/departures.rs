@@ -6,8 +6,8 @@
 //! are in the shard's summary, so a later leader can do that too.
 //!
 //! A worker that freezes closes nothing. If it has promised to keep its loans alive, an overrun in silence counts as its death.
-//! So does any worker's overrun if its machine has vanished. A cut looks like that, so such a verdict is doubtful, as is one
-//! on a freeze behind a relay. A cut shows itself later: the worker opens the shard again, or its delayed requests arrive.
+//! So does any worker's overrun if its machine has vanished. A cut looks like that, so a verdict on an overrun is
+//! doubtful. A cut shows itself later: the worker opens the shard again, or its delayed requests arrive.
 //! A worker that wakes from a freeze may have to open the shard too, and then says which loans it lost in that way.
 //!
 //! The broker's own failures must never count. So there is no verdict on a connection that this node or a relay has
@@ -18,14 +18,14 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Bound;
 use std::time::Duration;
 
-use runnel_model::channel::{Evidence, Key, LateDeath};
+use runnel_model::channel::{Death, Evidence, Key, Overrun};
 use runnel_model::command::Command;
 use runnel_model::ids::{ConnectionId, GroupId, SessionId, TopicId};
 use runnel_model::summary::Verdict;
 use runnel_model::time::Instant;
 use runnel_proto::Token;
 
-use super::bindings::{Binding, Bindings};
+use super::bindings::Bindings;
 use super::context::LeaderContext;
 use super::holds::{Hold, Holds};
 use super::pools::Pools;
@@ -70,20 +70,20 @@ struct LostLoan {
     group: GroupId,
     token: Token,
     /// `None` if the loan began after the connection had closed, so that its message cannot have killed the worker.
-    evidence: Option<Evidence>,
+    death: Option<(Evidence, Death)>,
     has_committed: bool,
     /// Present if the loan had been recalled already.
-    late: Option<LateDeath>,
+    late: Option<Overrun>,
 }
 
 impl LostLoan {
-    fn new(key: Key, group: GroupId, token: Token, evidence: Option<Evidence>) -> LostLoan {
+    fn new(key: Key, group: GroupId, token: Token, death: Option<(Evidence, Death)>) -> LostLoan {
         LostLoan {
             topic: key.topic,
             channel: key.name.into(),
             group,
             token,
-            evidence,
+            death,
             has_committed: false,
             late: None,
         }
@@ -128,11 +128,16 @@ impl Departures {
 }
 
 /// Ends a loan, and counts an attempt if there is evidence of its worker's death.
-pub fn end_of_loan(key: Key, group: GroupId, token: Token, death: Option<Evidence>) -> Command {
+pub fn end_of_loan(key: Key, group: GroupId, token: Token, death: Option<(Evidence, Death)>) -> Command {
     match death {
-        Some(evidence) => Command::Abandon(key, group, token, evidence),
+        Some((evidence, death)) => Command::Abandon(key, group, token, evidence, death),
         None => Command::Recall(key, group, token),
     }
+}
+
+/// The death of a worker whose loan had run for so long.
+pub fn death_after(lasted: Duration, cx: &mut LeaderContext) -> Death {
+    Death { lasted: lasted.as_millis().try_into().unwrap_or(u32::MAX), jitter: cx.local.random() as u8 }
 }
 
 fn id_of(verdict: &Verdict) -> (SessionId, Token) {
@@ -143,34 +148,32 @@ impl Departures {
     /// Awaits a worker whose connection has closed.
     pub fn begin_grace(
         &mut self,
-        (session, binding): (SessionId, &Binding),
+        (session, connection): (SessionId, ConnectionId),
         evidence: Evidence,
         holds: &Holds,
         cx: &mut LeaderContext,
     ) {
-        let table = &cx.state.table;
-        let loans = binding.connection.into_iter().flat_map(|it| holds.loans_of(it)).map(|hold| {
-            let id = holds.find_loan(table, hold.slot, hold.group);
-            let evidence = Some(binding.evidence_against(hold.token, evidence));
+        let loans = Vec::from_iter(holds.loans_of(connection).map(|hold| {
+            let id = holds.find_loan(&cx.state.table, hold.slot, hold.group);
+            let death = death_after(cx.now.since(id.map_or(cx.now, |id| holds.loans().began_at(id))), cx);
             LostLoan {
                 has_committed: id.is_some_and(|id| holds.loans().has_committed(id)),
-                ..LostLoan::new(table.key(hold.slot), hold.group, hold.token, evidence)
+                ..LostLoan::new(
+                    cx.state.table.key(hold.slot),
+                    hold.group,
+                    hold.token,
+                    Some((evidence, death)),
+                )
             }
-        });
+        }));
         let dead_at = cx.now + cx.view.config.reconnect_grace;
-        self.awaited.insert(session, Departure { dead_at, loans: loans.collect() });
+        self.awaited.insert(session, Departure { dead_at, loans });
         cx.timers.arm(Timer::DeadWorkers);
     }
 
     /// Holds a worker's death against its stragglers, once its grace is over if it has one.
-    pub fn blame(
-        &mut self,
-        dead: Vec<Straggler>,
-        binding: &Binding,
-        evidence: Evidence,
-        cx: &mut LeaderContext,
-    ) {
-        for Straggler { job, token, session, was_last_attempt, .. } in dead {
+    pub fn blame(&mut self, dead: Vec<Straggler>, evidence: Evidence, cx: &mut LeaderContext) {
+        for Straggler { job, token, session, began_at, .. } in dead {
             let key = Key { topic: job.topic, name: &job.channel };
             let departure =
                 self.awaited.entry(session).or_insert(Departure { dead_at: cx.now, loans: Vec::new() });
@@ -178,10 +181,9 @@ impl Departures {
             if departure.loans.iter().any(|it| it.key() == key && it.group == job.group) {
                 continue;
             }
-            let is_shared = was_last_attempt && token.0 <= binding.shared_loan;
-            let evidence = if is_shared { Evidence::Shared } else { evidence };
-            let late = Some(LateDeath { session, message: job.message, was_last_attempt, evidence });
-            departure.loans.push(LostLoan { late, ..LostLoan::new(key, job.group, token, Some(evidence)) });
+            let death = Some((evidence, death_after(cx.now.since(began_at), cx)));
+            let late = Some(Overrun { session, message: job.message });
+            departure.loans.push(LostLoan { late, ..LostLoan::new(key, job.group, token, death) });
             cx.timers.arm(Timer::DeadWorkers);
         }
     }
@@ -267,9 +269,11 @@ impl Departures {
             {
                 let (key, LostLoan { group, token, .. }) = (loan.key(), &loan);
                 cx.charge_upkeep(cx.upkeep_bytes(key));
-                let command = match loan.late {
-                    Some(death) => Command::Blame(key, *group, *token, death),
-                    None => end_of_loan(key, *group, *token, loan.evidence),
+                let command = match loan.late.zip(loan.death) {
+                    Some((overrun, (evidence, death))) => {
+                        Command::Blame(key, *group, *token, evidence, death, overrun)
+                    }
+                    None => end_of_loan(key, *group, *token, loan.death),
                 };
                 cx.proposals.push(command, now);
                 if loan.late.is_none() && !loan.has_committed {
@@ -303,14 +307,5 @@ pub fn judge_overrun(hold: &Hold, length: Duration, pools: &Pools, cx: &LeaderCo
     let has_answered = client.shared.acknowledged_at.get() > client.shared.heard_at.get()
         && now <= client.shared.acknowledged_at.get() + length * 3 / 4;
     let may_have_lost_relay = client.is_relayed && !has_answered;
-    // After a cut, TCP may wait as long as the cut took before it sends a lost `extend` again.
-    let has_had_time = client.shared.reachable_since.get()
-        + client.shared.reachable_since.get().since(client.shared.heard_at.get())
-        <= now;
-    let is_certain = has_answered && has_had_time && !client.is_relayed;
-    (is_silent && !may_have_lost_relay).then_some(if is_certain {
-        Evidence::Certain
-    } else {
-        Evidence::Doubtful
-    })
+    (is_silent && !may_have_lost_relay).then_some(Evidence::Doubtful)
 }

@@ -9,7 +9,7 @@ use std::ops::Index;
 use std::time::Duration;
 
 use bytes::Bytes;
-use runnel_model::channel::{Cursor, Key, Record};
+use runnel_model::channel::{Key, Record};
 use runnel_model::ids::{ConnectionId, GroupId, LogTime, Map, TopicId};
 use runnel_model::message::Stored;
 use runnel_model::storage::{JobId, Missing};
@@ -335,8 +335,7 @@ impl Holds {
             cx.timers.arm(Timer::Loans);
         }
 
-        let mut held = record.to_held(cursor);
-        held.last_attempt = held.isolated && is_last_attempt(cx.state.table.key(slot).topic, cursor, cx);
+        let held = record.to_held(cursor);
         cx.answer(reply_to.connection, reply_to.number, answer::Kind::Held(held));
         self.watch_for_abandonment(id, record, cx);
         self.wake(id, record, cx);
@@ -653,8 +652,4 @@ impl Holds {
             cx.proposals.hurry(cx.now);
         }
     }
-}
-
-pub fn is_last_attempt(topic: TopicId, cursor: &Cursor, cx: &LeaderContext) -> bool {
-    cx.state.summary.eras(topic).is_some_and(|eras| cursor.is_last_attempt(eras.topic()))
 }

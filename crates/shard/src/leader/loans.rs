@@ -34,6 +34,8 @@ fn length_of(millis: u32) -> Duration {
 
 #[derive(Clone, Copy)]
 struct Terms {
+    /// When this leader first had the loan on its present connection.
+    began_at: Instant,
     /// How long the loan may go without progress.
     length: Duration,
     /// When that is up. It is `None` once the loan has been recalled.
@@ -84,7 +86,7 @@ impl Loans {
     /// Starts a loan's deadline afresh, with a new length in milliseconds if one is given. Says whether
     /// it was in time.
     pub fn renew(&mut self, id: HoldId, millis: Option<u32>, now: Instant) -> bool {
-        let Some(Terms { length, end: Some(end) }) = self.terms.get_mut(&id) else { return false };
+        let Some(Terms { length, end: Some(end), .. }) = self.terms.get_mut(&id) else { return false };
         self.due.remove(&(*end, id));
         probe_times(*length, *end).into_iter().any(|at| self.probes.remove(&(at, id)));
         *length = millis.map_or(*length, length_of);
@@ -99,7 +101,7 @@ impl Loans {
         if !self.contains(id) {
             let length = millis.map_or(DEFAULT_DEADLINE, length_of);
             let end = now + length.saturating_sub(Duration::from_millis(elapsed.into()) * 9 / 10);
-            self.terms.insert(id, Terms { length, end: Some(end) });
+            self.terms.insert(id, Terms { began_at: now, length, end: Some(end) });
             self.due.insert((end, id));
             self.probes.insert((probe_times(length, end)[0], id));
         }
@@ -117,13 +119,17 @@ impl Loans {
         if self.claims.is_empty() { 0 } else { self.claims.remove(&(session, token)).unwrap_or(0) }
     }
 
+    pub fn began_at(&self, id: HoldId) -> Instant {
+        self.terms[&id].began_at
+    }
+
     pub fn contains(&self, id: HoldId) -> bool {
         self.terms.contains_key(&id)
     }
 
     #[inline]
     pub fn remove(&mut self, id: HoldId) {
-        let Some(Terms { length, end }) = self.terms.remove(&id) else { return };
+        let Some(Terms { length, end, .. }) = self.terms.remove(&id) else { return };
         self.last_commits.remove(&id);
         self.extensions.remove(&id);
         self.deferred.remove(&id);
@@ -198,7 +204,7 @@ impl Loans {
 
     /// Whether a call that is read now must be taken as too late. It was made when `elapsed` milliseconds had passed.
     pub fn is_late(&self, id: HoldId, elapsed: Option<u32>, now: Instant) -> bool {
-        let Some(&Terms { length, end: Some(end) }) = self.terms.get(&id) else { return false };
+        let Some(&Terms { length, end: Some(end), .. }) = self.terms.get(&id) else { return false };
         let was_made_in_time = elapsed.is_some_and(|millis| Duration::from_millis(millis.into()) < length);
         end + GRACE <= now && !was_made_in_time
     }
@@ -224,7 +230,7 @@ impl Loans {
         loop {
             let (at, id) = self.probes.first().copied().filter(|&(at, _)| at <= now)?;
             self.probes.pop_first();
-            let Some(&Terms { length, end: Some(end) }) = self.terms.get(&id) else { continue };
+            let Some(&Terms { length, end: Some(end), .. }) = self.terms.get(&id) else { continue };
             let [_, last] = probe_times(length, end);
             if at < last {
                 self.probes.insert((last, id));

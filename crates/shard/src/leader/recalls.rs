@@ -2,13 +2,13 @@
 
 use std::ops::Bound;
 
-use runnel_model::channel::{Evidence, Key};
+use runnel_model::channel::{Death, Evidence, Key};
 use runnel_model::ids::{ConnectionId, GroupId, SessionId};
 use runnel_proto::wire::{Call, Empty, answer, call};
 use runnel_proto::{Code, Error, Token};
 
-use super::departures::{end_of_loan, is_kept_alive, judge_overrun};
-use super::holds::{Hold, is_last_attempt};
+use super::departures::{death_after, end_of_loan, is_kept_alive, judge_overrun};
+use super::holds::Hold;
 use super::leading::{Leading, Parts};
 use super::loans::Probe;
 use super::query::Wanted;
@@ -93,9 +93,11 @@ impl Leading<'_> {
             self.parts.bindings.of(hold.connection).expect("a hold ends with its binding");
         let may_judge = !binding.is_back(&self.cx.local.clients) && !self.may_be_at_fault();
         let length = self.parts.holds.loans().length(id);
-        let death = judge_overrun(hold, length, &self.parts.pools, &self.cx)
-            .filter(|_| may_judge)
-            .map(|evidence| binding.evidence_against(hold.token, evidence));
+        let evidence = judge_overrun(hold, length, &self.parts.pools, &self.cx).filter(|_| may_judge);
+        // The worker froze when it was last heard. The deadline says only when this loan was last extended.
+        let heard_at = self.cx.local.clients.all.get(&hold.connection).map(|it| it.shared.heard_at.get());
+        let lasted = heard_at.unwrap_or(self.cx.now).since(self.parts.holds.loans().began_at(id));
+        let death = evidence.map(|evidence| (evidence, death_after(lasted, &mut self.cx)));
         let end = end_of_loan(self.cx.state.table.key(hold.slot), hold.group, hold.token, death);
         self.cx.proposals.push(end, self.cx.now);
         self.cx.local.counters.overruns += 1;
@@ -167,7 +169,7 @@ impl Leading<'_> {
             && !binding.is_back(&self.cx.local.clients)
             && (holds.loans_of(connection).next().is_some() || pools.has_members_on(connection))
         {
-            departures.begin_grace((session, binding), evidence, holds, &mut self.cx);
+            departures.begin_grace((session, connection), evidence, holds, &mut self.cx);
         }
         self.blame_stragglers(connection, evidence);
     }
@@ -180,7 +182,7 @@ impl Leading<'_> {
             && !binding.is_back(&self.cx.local.clients)
         {
             let dead = holds.loans_mut().stragglers.take_dead(connection, self.cx.now);
-            departures.blame(dead, binding, evidence, &mut self.cx);
+            departures.blame(dead, evidence, &mut self.cx);
         }
     }
 
@@ -208,12 +210,18 @@ impl Leading<'_> {
             {
                 let key = cx.state.table.key(slot);
                 let job = Job::new(key, cursor.group, record.position(cursor.committed + 1));
-                let (was_last_attempt, recalled_at) = (is_last_attempt(key.topic, cursor, cx), cx.now);
-                let straggler = Straggler { job, token, session, connection, was_last_attempt, recalled_at };
+                let (began_at, recalled_at) = (holds.loans().began_at(id), cx.now);
+                let straggler = Straggler { job, token, session, connection, began_at, recalled_at };
                 holds.loans_mut().stragglers.add(straggler);
                 cx.timers.arm(Timer::DeadWorkers);
             }
         }
+    }
+
+    /// The death of the separate process that was handling the loan which a call names.
+    pub(super) fn death_of_handler(&mut self, connection: ConnectionId, call: &Call) -> Death {
+        let began_at = self.loan_of(connection, call).map(|id| self.parts.holds.loans().began_at(id));
+        death_after(self.cx.now.since(began_at.unwrap_or(self.cx.now)), &mut self.cx)
     }
 
     /// Whether a client may have given up on this node, or may have made calls that were not accepted.

@@ -1,7 +1,7 @@
 //! **Stragglers** are loans that have been recalled, and whose handlers have not let go of them yet.
 //!
 //! Such a handler can still kill its worker, so that death counts against it. But the channel has usually been lent
-//! again by then, and a channel that is always lent can be neither isolated nor parked. So once a message has had such
+//! again by then, and a channel that is always lent never backs off. So once a message has had such
 //! a death, the pools wait for each of its later stragglers to end.
 //!
 //! Only the leader knows this. Whatever it forgets leaves a death uncounted, and never counts one.
@@ -42,7 +42,7 @@ pub struct Straggler {
     pub token: Token,
     pub session: SessionId,
     pub connection: ConnectionId,
-    pub was_last_attempt: bool,
+    pub began_at: Instant,
     pub recalled_at: Instant,
 }
 

@@ -139,7 +139,7 @@ impl Leading<'_> {
             outcome,
             subject,
             is_birth,
-            awaited_parking,
+            was_crash_looping,
             displaced,
             newly_committed,
             entry,
@@ -191,7 +191,7 @@ impl Leading<'_> {
                 let (pools, holders) = self.parts.pools_and_holders();
                 pools.put_back(subject, group, None, holders, &mut self.cx);
             }
-            if awaited_parking && matches!(action, Action::Change(.., Change::Commit(_))) {
+            if was_crash_looping && matches!(action, Action::Change(.., Change::Commit(_))) {
                 self.invite_holders(subject);
                 self.changed(subject, None);
             }

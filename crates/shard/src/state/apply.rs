@@ -5,7 +5,9 @@ use prost::Message;
 use runnel_cluster::control;
 use runnel_cluster::control::salvage::{GENERATION, GENERATION_LEAP, MAX_EXACT};
 use runnel_model::append::Append;
-use runnel_model::channel::{Cursor, Eras, Evidence, Key, NO_SESSION, RUN_LENGTH, Record, Requester};
+use runnel_model::channel::{
+    Cursor, Eras, Evidence, Key, NO_SESSION, RUN_LENGTH, Record, Requester, format7,
+};
 use runnel_model::codec::Reader;
 use runnel_model::cold::{ColdExtent, LastPack};
 use runnel_model::command::{self, Action, Change, Command, EVERY_GROUP, Membership, Origin};
@@ -33,7 +35,7 @@ pub struct Applied<'a> {
     /// How many messages a commit has moved its group past.
     pub newly_committed: u64,
     /// Whether the call's group awaited parking before it. Only then can a commit let deliveries go on.
-    pub awaited_parking: bool,
+    pub was_crash_looping: bool,
     /// The session and the fencing token that had the channel before the call, if the call replaced them.
     pub displaced: Option<(SessionId, Token)>,
     /// The entry that `action` borrows from.
@@ -56,7 +58,7 @@ impl<'a> Applied<'a> {
             outcome,
             subject,
             is_birth: false,
-            awaited_parking: false,
+            was_crash_looping: false,
             displaced: None,
             newly_committed: 0,
             entry,
@@ -316,22 +318,50 @@ impl State {
                     });
                     observer.recalled(self, Subject { slot, record: &record });
                 }
-                Command::Abandon(key, group, token, evidence) => {
-                    let (_, slot) = slots.next().expect(CHECKED);
-                    self.count_death(slot, (key, group, token), evidence, observer, |record, topic, now| {
-                        let session = record.cursor(group)?.session();
-                        record.abandon(group, token, evidence, topic, now).then_some(session)
-                    });
-                }
-                Command::Blame(key, group, token, death) => {
-                    let ((_, slot), is_own) = (slots.next().expect(CHECKED), self.summary.owns(key));
+                Command::Abandon(key, group, token, evidence, death) => {
+                    let ((_, slot), is_doubtful) =
+                        (slots.next().expect(CHECKED), evidence == Evidence::Doubtful);
                     self.count_death(
                         slot,
                         (key, group, token),
-                        death.evidence,
+                        is_doubtful,
                         observer,
                         |record, topic, now| {
-                            (is_own && record.blame(group, death, topic, now)).then_some(death.session)
+                            let session = record.cursor(group)?.session();
+                            record.abandon(group, token, death, topic, now).then_some(session)
+                        },
+                    );
+                }
+                Command::Blame(key, group, token, evidence, death, overrun) => {
+                    let ((_, slot), is_own) = (slots.next().expect(CHECKED), self.summary.owns(key));
+                    let is_doubtful = evidence == Evidence::Doubtful;
+                    self.count_death(
+                        slot,
+                        (key, group, token),
+                        is_doubtful,
+                        observer,
+                        |record, topic, now| {
+                            (is_own && record.blame(group, overrun.message, death, topic, now))
+                                .then_some(overrun.session)
+                        },
+                    );
+                }
+                Command::DeathInFormat7(key, group, token, death) => {
+                    let ((_, slot), is_own) = (slots.next().expect(CHECKED), self.summary.owns(key));
+                    let is_doubtful = death.evidence == format7::Evidence::Doubtful;
+                    self.count_death(
+                        slot,
+                        (key, group, token),
+                        is_doubtful,
+                        observer,
+                        |record, topic, now| {
+                            let session = match death.overrun {
+                                Some((overrun, _)) => is_own.then_some(overrun.session)?,
+                                None => record.cursor(group)?.session(),
+                            };
+                            record
+                                .count_death_of_format_7((group, token), death, topic, now)
+                                .then_some(session)
                         },
                     );
                 }
@@ -495,7 +525,7 @@ impl State {
         &mut self,
         slot: SlotId,
         (key, group, token): (Key, GroupId, Token),
-        evidence: Evidence,
+        is_doubtful: bool,
         observer: &mut impl Observer,
         count: impl FnOnce(&mut Record, &Topic, LogTime) -> Option<SessionId>,
     ) {
@@ -513,7 +543,7 @@ impl State {
                 channel: key.name.into(),
                 group: group.0,
                 message: record.position(cursor.committed + 1),
-                is_doubtful: evidence == Evidence::Doubtful,
+                is_doubtful,
             });
             observer.abandoned(self, Subject { slot, record: &record });
         }
@@ -589,7 +619,7 @@ impl State {
             Action::Change(_, group, ..) => record.cursor(group),
             _ => None,
         };
-        let awaited_parking = cursor.is_some_and(|it| it.awaits_parking);
+        let was_crash_looping = cursor.is_some_and(|it| it.is_crash_looping || it.awaits_parking);
         let holder = cursor.filter(|it| it.is_held_by_session());
         let attached = holder.filter(|cursor| !cursor.is_lent()).map(|cursor| cursor.session());
         let holder = holder.map(|cursor| (cursor.session(), cursor.token()));
@@ -664,7 +694,7 @@ impl State {
                 outcome,
                 subject,
                 is_birth,
-                awaited_parking,
+                was_crash_looping,
                 displaced,
                 newly_committed,
                 entry,
@@ -821,9 +851,9 @@ impl State {
                     cursor.resume(by)?;
                 }
             }
-            Change::Fail { reason, round, shared } => {
+            Change::Fail { reason, round, cause } => {
                 record.check_failed_round(hold, round)?;
-                return Ok(record.fail(hold, reason, shared, eras.topic(), latest)?.paused().into());
+                return Ok(record.fail(hold, reason, cause, eras.topic(), latest)?.paused().into());
             }
             Change::Skip(message) => record.skip(group, message, latest)?,
             Change::Delete { force } => record.delete(force)?,

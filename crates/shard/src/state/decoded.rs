@@ -201,7 +201,14 @@ mod tests {
             let mut replica = Replica::new(keeps_decoded);
             let change = |change| Action::Change(KEY, GroupId(1), Token(1), change);
             replica.send(1);
-            replica.call(1, change(Change::Fail { reason: "too long", round: None, shared: false }));
+            replica.call(
+                1,
+                change(Change::Fail {
+                    reason: "too long",
+                    round: None,
+                    cause: runnel_model::channel::FailCause::Message,
+                }),
+            );
             (2..20).for_each(|time| replica.send(time));
             let record = replica.state.table.decoded(replica.slot).cloned();
             assert_eq!(record.is_some_and(|it| it.cursors[0].attempts == 1), keeps_decoded);

@@ -167,11 +167,15 @@ fn assert_counted<'a>(summary: &Summary, topic: TopicId, records: impl Iterator<
         found.unread_channels += u64::from(record.read_by_all() < record.last);
         found.unread_bytes += record.backlog.bytes();
         found.parked_channels += any(|cursor| cursor.parked) * u64::from(record.read_by_all() < record.last);
+        found.crash_looping_channels +=
+            any(|it| it.is_crash_looping) * u64::from(record.read_by_all() < record.last);
         found.suspended_channels += any(|cursor| cursor.suspended_until != 0);
         let age = record.backlog.since().map_or(0, |since| summary.time - since);
         found.oldest_unread_age = found.oldest_unread_age.max(age);
     }
-    let exact = |it: &TopicCensus| (it.unread_channels, it.unread_bytes, it.parked_channels);
+    let exact = |it: &TopicCensus| {
+        (it.unread_channels, it.unread_bytes, it.parked_channels, it.crash_looping_channels)
+    };
     let covers = told.channels >= found.channels
         && told.suspended_channels >= found.suspended_channels
         && told.oldest_unread_age >= found.oldest_unread_age;

@@ -3,8 +3,7 @@
 use std::collections::BTreeMap;
 use std::rc::Rc;
 
-use runnel_model::channel::LateDeath;
-use runnel_model::channel::{Evidence, Lead, Terms};
+use runnel_model::channel::{Death, Lead, Terms};
 use runnel_model::ids::GroupId;
 use runnel_proto::wire::append::Mode;
 use runnel_proto::wire::appended::Verdict;
@@ -53,10 +52,10 @@ pub struct Cursor {
     pub deaths: u32,
     /// The fencing token of the loan that the first of those deaths ended. Earlier ones have been cleared.
     pub first_death: u64,
-    /// How many of those deaths may have been cuts. Like `awaits_parking`, it means nothing without `deaths`.
-    pub doubts: u32,
-    /// Whether the next borrow after the back-off parks it.
-    pub awaits_parking: bool,
+    /// How long the latest dead worker's loan had run. Like the next two, it means nothing without `deaths`.
+    pub lasted: u32,
+    pub repeats: u32,
+    pub is_crash_looping: bool,
 }
 
 /// What goes when a channel dies.
@@ -112,45 +111,55 @@ impl Cursor {
     }
 
     /// Counts the death of the worker that has this loan, if it still does.
-    pub fn abandon(&mut self, token: u64, evidence: Evidence, topic: &Topic, now: u64) {
+    pub fn abandon(&mut self, token: u64, death: Death, topic: &Topic, now: u64) {
         if self.hold.take_if(|hold| hold.token == token && matches!(hold.owner, Owner::Loan(..))).is_some() {
-            self.count_death(token, evidence, topic, now);
+            self.count_death(token, death, self.deaths > 0, topic, now);
         }
     }
 
-    pub fn blame(&mut self, token: u64, death: LateDeath, topic: &Topic, now: u64) -> bool {
-        let is_last_after =
-            |more| self.deaths + more >= 2 && (1..=self.paused.attempts + more).contains(&topic.max_attempts);
-        let may_count = match self.hold {
-            Some(_) => !is_last_after(1),
-            None => death.was_last_attempt || !is_last_after(0),
-        };
-        if !may_count || self.paused.parked || self.deaths > 0 && self.awaits_parking {
-            return false;
+    pub fn blame(&mut self, token: u64, death: Death, topic: &Topic, now: u64) {
+        if !self.paused.parked {
+            self.count_death(token, death, self.deaths > 0 && self.hold.is_none(), topic, now);
+            self.first_death = self.first_death.min(token);
         }
-        self.count_death(token, death.evidence, topic, now);
-        self.first_death = self.first_death.min(token);
-        true
     }
 
-    fn count_death(&mut self, token: u64, evidence: Evidence, topic: &Topic, now: u64) {
-        let paused = &mut self.paused;
+    /// The back-offs are those of the table in `docs/build/pools.md`.
+    pub fn count_death(&mut self, token: u64, death: Death, backs_off: bool, topic: &Topic, now: u64) {
         if self.deaths == 0 {
-            (self.first_death, self.doubts, self.awaits_parking) = (token, 0, false);
+            (self.first_death, self.repeats, self.is_crash_looping) = (token, 0, false);
+        } else if death.lasted.abs_diff(self.lasted) <= 250 + death.lasted / 32 {
+            self.repeats += 1;
+        } else {
+            self.repeats = 0;
         }
-        (self.deaths, self.doubts) =
-            (self.deaths + 1, self.doubts + u32::from(evidence == Evidence::Doubtful));
-        if self.deaths >= 2 && self.hold.is_none() {
-            paused.retry_at = now + 1 + (topic.backoff << paused.attempts.min(20)).min(topic.max_backoff);
+        let is_excused = self.deaths > 0 && u64::from(death.lasted) > 2 * u64::from(self.lasted) + 2_001;
+        (self.deaths, self.lasted) = (self.deaths + 1, death.lasted);
+        if backs_off {
+            let level = if is_excused { 0 } else { self.repeats.max(self.deaths.saturating_sub(6)) };
+            let (least, most) = match level {
+                0 => (1, 2),
+                1 => (1, 4),
+                2 => (4, 16),
+                3 => (16, 32),
+                4..=7 => (128 << (2 * (level - 4)), 512 << (2 * (level - 4))),
+                _ => (32_768, 86_400),
+            };
+            let (mut unit, mut longest) = (topic.backoff, topic.max_backoff);
+            if topic.max_attempts != 0 && self.paused.attempts >= topic.max_attempts {
+                (unit, longest) = (unit.max(1_000), longest.max(86_400_000));
+            }
+            let backoff = unit * least + unit * (most - least) * u64::from(death.jitter) / 256;
+            self.paused.retry_at = self.paused.retry_at.max(now + 1 + backoff.min(longest));
+            self.is_crash_looping |= level >= 3;
         }
-        let was_last = evidence != Evidence::Shared
-            && self.deaths >= 3
-            && (1..=paused.attempts).contains(&topic.max_attempts);
-        paused.parked |= was_last && self.doubts == 0;
-        if was_last && self.doubts > 0 {
-            (self.awaits_parking, paused.retry_at) = (true, now + 600_000);
+        self.paused.attempts += 1;
+    }
+
+    pub fn end_crash_loop(&mut self) {
+        if std::mem::take(&mut self.is_crash_looping) && self.deaths > 0 {
+            self.paused.retry_at = 0;
         }
-        paused.attempts += 1;
     }
 
     pub fn hand_back(&mut self) {

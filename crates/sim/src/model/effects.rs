@@ -15,13 +15,15 @@ impl Cursor {
     /// Says whether a pause has ended.
     pub fn wake(&mut self, effects: &Effects) -> bool {
         let (Some(Group::Wake(wake)), before) = (effects.group, self.paused) else { return false };
+        let was_crash_looping = self.is_crash_looping && self.deaths > 0;
         if self.committed < wake.through || self.committed + 1 == wake.also {
             self.drop_holder_s_suspension();
             if !wake.keeps_failures {
                 self.forget_failures();
             }
         }
-        (before.parked, before.suspended_until) != (self.paused.parked, self.paused.suspended_until)
+        was_crash_looping && self.deaths == 0
+            || (before.parked, before.suspended_until) != (self.paused.parked, self.paused.suspended_until)
     }
 }
 

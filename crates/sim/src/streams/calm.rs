@@ -65,30 +65,17 @@ impl Streams {
             it.name == group && it.holder.as_deref() == Some("lease") && it.unread > 0 && !is_paused
         };
         let loans_before = world.loans().count();
-        let owed = Vec::from_iter(feeds.iter().filter_map(|&subject| {
-            let paused = world.look_at(client, subject).groups.iter().find(|it| is_owed(it))?.paused;
-            Some((subject, paused.map_or(0, |it| it.attempts)))
-        }));
+        let owed = Vec::from_iter(
+            feeds.iter().copied().filter(|subject| world.look_at(client, subject).groups.iter().any(is_owed)),
+        );
         let worker = world.join_pool(client, Terms { room: 64, ..Terms::new(FEEDS, &group) });
         // A follow that parks counts as a use at the end of its wait.
         let longest = LONGEST_WAIT + LONGEST_SPAN * 5 / 4 + millis(1_000) + PATIENCE;
-        let topic = world.cluster().topics.iter().find(|it| it.name == FEEDS);
-        let last_attempt =
-            topic.map(|it| it.max_attempts).filter(|&it| it != 0).map_or(u32::MAX, |it| it.max(2));
-        let mut finish_at = world.now() + longest - PATIENCE;
         world.run_until("a pool has what leases have left", longest, |world| {
             let is_lent = |subject: &Subject| {
                 world.loans().skip(loans_before).any(|loan| loan.subject == *subject && *loan.group == *group)
             };
-            let fewest_attempts = owed.iter().filter(|it| !is_lent(it.0)).map(|it| it.1).min();
-            // A last attempt runs alone, so it waits until the only worker has finished its other loans.
-            if fewest_attempts >= Some(last_attempt) && world.now() >= finish_at {
-                finish_at = world.now() + millis(1_000);
-                for loan in world.holds_of(client) {
-                    world.let_go(loan, HoldEndReason::Released);
-                }
-            }
-            fewest_attempts.is_none()
+            owed.iter().all(|subject| is_lent(subject))
         });
         owed.iter().for_each(|_| world.coverage.reach("lapsed_leases_lent"));
         world.leave_pool(worker);

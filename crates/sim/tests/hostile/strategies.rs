@@ -129,7 +129,7 @@ fn call_kind() -> impl Strategy<Value = call::Kind> {
         1 => (prefix(), channel(), small_number())
             .prop_map(|(prefix, after, limit)| Kind::List(wire::List { prefix, after, limit, unread: limit % 2 == 1 })),
         3 => option::weighted(0.9, admin).prop_map(|kind| Kind::Admin(wire::Admin { kind })),
-        2 => (channel(), proptest::option::of(number()), any::<bool>()).prop_map(|(reason, round, shared)| Kind::Fail(wire::Fail { reason, round, shared })),
+        2 => (channel(), proptest::option::of(number()), any::<bool>()).prop_map(|(reason, round, handler_died)| Kind::Fail(wire::Fail { reason, round, handler_died })),
         1 => position().prop_map(Kind::Skip),
         4 => select(plain.map(|kind| kind(Empty {})).to_vec()),
     ]
@@ -189,15 +189,7 @@ pub fn request() -> impl Strategy<Value = request::Kind> {
     let deferred = small_number().prop_map(|holds| Kind::Deferred(wire::Deferred { shard: SHARD, holds }));
     let pass = (option::weighted(0.1, small_number()), number(), channel(), number(), any::<bool>())
         .prop_map(|(shard, member, channel, offer, leave)| {
-            Kind::Pass(wire::Pass {
-                has_last_attempt: false,
-                shard: shard.unwrap_or(SHARD),
-                member,
-                channel,
-                offer,
-                leave,
-                has_isolated: offer % 2 == 1,
-            })
+            Kind::Pass(wire::Pass { shard: shard.unwrap_or(SHARD), member, channel, offer, leave })
         });
     let plain = [Kind::Ping, Kind::Vouch, Kind::Cluster].map(|kind| kind(Empty {}));
     let statuses = [false, true].map(|probe| Kind::Status(wire::StatusRequest { probe }));

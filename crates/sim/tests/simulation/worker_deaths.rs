@@ -54,7 +54,7 @@ fn limit_attempts(world: &mut World, client: ClientId, max_attempts: u32) {
 /// Has a new worker borrow so many channels, and die.
 fn lose_a_worker(world: &mut World, loans: usize) {
     let (client, worker) = hire(world);
-    await_loans(world, worker, loans, seconds(10));
+    await_loans(world, worker, loans, seconds(40));
     world.kill_client(client);
 }
 
@@ -70,99 +70,9 @@ fn a_dead_worker_s_channel_is_lent_within_a_second_and_a_commit_clears_the_attem
     });
 }
 
-#[test]
-fn a_message_that_kills_workers_is_parked_and_those_that_shared_its_workers_are_not() {
-    for (max_attempts, expected_deaths) in [(1, 3), (2, 3), (3, 4)] {
-        let setup = |seed| Setup::plain(3, seed);
-        play_so_often(5, setup, |world, client| {
-            limit_attempts(world, client, max_attempts);
-            let others = ["a", "b", "c"].map(|name| Subject::new("default", name));
-            others.iter().chain([&chat()]).for_each(|subject| send_to(world, client, subject));
-            // The other channels take a second each, and `chat` kills its worker in half of that.
-            let (mut deaths, (mut member, mut worker), mut handled) = (0, hire(world), 0);
-            let end = world.now() + seconds(30);
-            while world.now() < end {
-                world.run_for(millis(500));
-                let loans = world.worker(worker).loans[handled..].to_vec();
-                handled += loans.len();
-                if loans.iter().any(|&loan| *world.hold(loan).subject() == chat()) {
-                    world.kill_client(member);
-                    (deaths, (member, worker), handled) = (deaths + 1, hire(world), 0);
-                    world.run_for(millis(400));
-                } else {
-                    loans.into_iter().for_each(|loan| commit_all(world, loan));
-                }
-            }
-            assert_eq!((deaths, paused(world, client, &chat()).parked), (expected_deaths, true));
-            for subject in &others {
-                assert_eq!(world.inspect(client, subject).unwrap().groups[0].unread, 0);
-            }
-            world.leave_pool(worker);
-        });
-    }
-}
-
-#[test]
-fn a_client_has_one_last_attempt_at_a_time_and_overdue_ordinary_loans_beside_it() {
-    play(3, |world, client| {
-        limit_attempts(world, client, 2);
-        let [second, fresh] = ["second", "fresh"].map(|name| Subject::new("default", name));
-        [&chat(), &second].into_iter().for_each(|subject| send_to(world, client, subject));
-        lose_a_worker(world, 2);
-        lose_a_worker(world, 2);
-        let (member, worker) = hire(world);
-        let twin = world.join_pool(member, Terms::new("default", GROUP));
-        let loans = |world: &World| {
-            let mut loans = [&world.worker(worker).loans[..], &world.worker(twin).loans].concat();
-            loans.sort();
-            loans
-        };
-        world.run_for(seconds(20));
-        assert_eq!(loans(world).len(), 1);
-        send_to(world, client, &fresh);
-        world.run_for(millis(4_500));
-        assert_eq!(loans(world).len(), 1);
-        world.run_until("an ordinary channel is lent", seconds(1), |world| loans(world).len() == 2);
-        send_to(world, client, &Subject::new("default", "next"));
-        world.run_until("the next is not put off", millis(400), |world| loans(world).len() == 3);
-        let isolated = loans(world)[0];
-        commit_all(world, isolated);
-        world.run_for(seconds(3));
-        assert_eq!(loans(world).len(), 3, "a last attempt has begun beside other loans");
-        loans(world)[1..].iter().for_each(|&loan| commit_all(world, loan));
-        world.run_until("the other isolated one is lent", seconds(2), |world| loans(world).len() == 4);
-        let second = loans(world)[3];
-        commit_all(world, second);
-    });
-}
-
-#[test]
-fn a_client_has_one_isolated_loan_and_ordinary_ones_beside_it_until_another_is_overdue() {
-    play(3, |world, client| {
-        let [second, fresh] = ["second", "fresh"].map(|name| Subject::new("default", name));
-        [&chat(), &second].into_iter().for_each(|subject| send_to(world, client, subject));
-        lose_a_worker(world, 2);
-        lose_a_worker(world, 2);
-        let (member, worker) = hire(world);
-        let twin = world.join_pool(member, Terms::new("default", GROUP));
-        let loans = |world: &World| {
-            let mut loans = [&world.worker(worker).loans[..], &world.worker(twin).loans].concat();
-            loans.sort();
-            loans
-        };
-        world.run_until("an isolated channel is lent", seconds(10), |world| !loans(world).is_empty());
-        world.run_for(seconds(4));
-        assert_eq!(loans(world).len(), 1);
-        send_to(world, client, &fresh);
-        world.run_until("an ordinary channel is lent", millis(150), |world| loans(world).len() == 2);
-        world.run_until("the other isolated one is lent", millis(1_500), |world| loans(world).len() == 3);
-        loans(world).into_iter().for_each(|loan| commit_all(world, loan));
-    });
-}
-
 /// `chat` takes 4 s and has lost two workers. Each of two workers dies 100 ms after it gets one of the new poison messages.
 #[test]
-fn a_stream_of_poison_messages_parks_no_bystander() {
+fn a_stream_of_poison_messages_stops_no_bystander() {
     play(3, |world, client| {
         limit_attempts(world, client, 2);
         world.sent(client);
@@ -192,33 +102,11 @@ fn a_stream_of_poison_messages_parks_no_bystander() {
     });
 }
 
-#[test]
-fn a_last_attempt_waits_until_the_latest_loan_has_had_a_second_to_kill_its_worker() {
-    play(3, |world, client| {
-        limit_attempts(world, client, 2);
-        world.sent(client);
-        lose_a_worker(world, 1);
-        lose_a_worker(world, 1);
-        world.run_for(seconds(1));
-        let (member, worker) = hire(world);
-        let retry_at = paused(world, client, &chat()).retry_at;
-        assert_ne!(retry_at, 0);
-        // The back-off ends 1.5 s from now.
-        world.run_for(seconds(1));
-        send_to(world, client, &Subject::new("default", "poison"));
-        await_loans(world, worker, 1, millis(150));
-        world.run_for(millis(900));
-        world.kill_client(member);
-        world.run_for(seconds(1));
-        assert_eq!(paused(world, client, &chat()), Paused { attempts: 2, ..Paused::default() });
-    });
-}
-
 /// Has a new worker borrow these channels, commit their messages and leave. Each must then have nothing unread.
 fn assert_a_new_worker_finishes(world: &mut World, client: ClientId, subjects: &[Subject]) {
     let (_, worker) = hire(world);
     for count in 1..=subjects.len() {
-        let loan = await_loans(world, worker, count, seconds(10));
+        let loan = await_loans(world, worker, count, seconds(20));
         commit_all(world, loan);
     }
     world.leave_pool(worker);
@@ -234,200 +122,17 @@ fn resume(world: &mut World, client: ClientId, subject: &Subject) {
     world.outcome(resume).unwrap();
 }
 
-#[test]
-fn a_last_attempt_that_waits_for_another_is_charged_nothing_and_goes_to_the_next_worker() {
-    play(3, |world, client| {
-        limit_attempts(world, client, 2);
-        let subjects = [chat(), Subject::new("default", "second")];
-        subjects.iter().for_each(|subject| send_to(world, client, subject));
-        (0..2).for_each(|_| lose_a_worker(world, 2));
-        let (member, worker) = hire(world);
-        let loan = await_loans(world, worker, 1, seconds(10));
-        world.run_for(seconds(10));
-        world.kill_client(member);
-        world.run_for(seconds(1));
-
-        let lent = world.hold(loan).subject().clone();
-        let waiting = subjects.iter().find(|&it| *it != lent).unwrap();
-        assert_eq!(paused(world, client, waiting), Paused { attempts: 2, ..Paused::default() });
-        assert_a_new_worker_finishes(world, client, std::slice::from_ref(waiting));
-        resume(world, client, &lent);
-        assert_a_new_worker_finishes(world, client, &[lent]);
-    });
-}
-
-#[test]
-fn a_poison_message_that_no_other_worker_takes_parks_no_bystander() {
-    for has_failover in [false, true] {
-        let setup = if has_failover { |seed| Setup::plain(3, seed) } else { modelled };
-        play_on(setup, |world, client| {
-            reach_last_attempt(world, client);
-            let (member, worker) = hire(world);
-            await_loans(world, worker, 1, seconds(10));
-            let poison = Subject::new("default", "poison");
-            send_to(world, client, &poison);
-            await_loans(world, worker, 2, seconds(10));
-            if has_failover {
-                world.leave_pool(worker);
-                world.kill(A);
-                world.run_for(seconds(10));
-            }
-            world.kill_client(member);
-            world.run_for(seconds(1));
-            let Paused { attempts, parked, .. } = paused(world, client, &chat());
-            assert_eq!((attempts, parked), (3, false));
-            assert_eq!(paused(world, client, &poison), Paused { attempts: 1, ..Paused::default() });
-            assert_a_new_worker_finishes(world, client, &[chat(), poison]);
-        });
-    }
-}
-
-#[test]
-fn a_poison_message_that_was_there_first_and_kills_slowly_parks_no_bystander() {
-    play(3, |world, client| {
-        reach_last_attempt(world, client);
-        let poison = Subject::new("default", "poison");
-        send_to(world, client, &poison);
-        let (member, worker) = hire(world);
-        let loan = await_loans(world, worker, 1, seconds(1));
-        assert_eq!(*world.hold(loan).subject(), poison);
-        world.run_for(seconds(20));
-        world.kill_client(member);
-        world.run_for(seconds(1));
-        assert_eq!(paused(world, client, &chat()), Paused { attempts: 2, ..Paused::default() });
-    });
-}
-
-/// Has a new worker borrow a channel of its own, and gives that loan too.
-fn worker_with_a_job(
-    world: &mut World,
-    sender: ClientId,
-    name: &str,
-    deadline: Duration,
-) -> (ClientId, WorkerId, HoldId) {
-    let member = world.add_client();
-    let worker = world.join_pool(member, Terms { room: 8, deadline, ..Terms::new("default", GROUP) });
-    world.run_for(millis(100));
-    send_to(world, sender, &Subject::new("default", name));
-    (member, worker, await_loans(world, worker, 1, seconds(1)))
-}
-
-#[test]
-fn a_last_attempt_that_has_long_waited_for_another_loan_begins_beside_it_and_is_not_parked() {
-    play_so_often(2, modelled, |world, client| {
-        reach_last_attempt(world, client);
-        let (member, worker, _) = worker_with_a_job(world, client, "endless", seconds(600));
-        world.run_for(seconds(30));
-        assert_eq!(world.worker(worker).loans.len(), 1);
-        await_loans(world, worker, 2, seconds(5));
-        world.run_for(millis(100));
-        world.kill_client(member);
-        world.run_for(seconds(1));
-        let Paused { attempts, parked, .. } = paused(world, client, &chat());
-        assert_eq!((attempts, parked), (3, false));
-    });
-}
-
-#[test]
-fn a_worker_that_runs_a_last_attempt_keeps_no_other_from_draining() {
-    play_so_often(6, modelled, |world, client| {
-        limit_attempts(world, client, 2);
-        [chat(), Subject::new("default", "second")].iter().for_each(|it| send_to(world, client, it));
-        (0..2).for_each(|_| lose_a_worker(world, 2));
-        let (_, busy, job) = worker_with_a_job(world, client, "job", seconds(30));
-        let (_, idle) = hire(world);
-        await_loans(world, idle, 1, seconds(10));
-        world.run_for(seconds(3));
-        send_to(world, client, &Subject::new("default", "fresh"));
-        world.run_for(seconds(1));
-        commit_all(world, job);
-        let loan = await_loans(world, busy, 2, seconds(1));
-        assert_eq!(world.hold(loan).held.unwrap().paused.attempts, 2);
-        [busy, idle].into_iter().for_each(|worker| world.leave_pool(worker));
-    });
-}
-
-/// Sends a job each second to so many workers, until `chat`, which kills its worker after `fuse`, is parked.
-/// Gives how many its last attempts have killed, and the longest time in which no job began.
-fn park_in_a_busy_pool(
-    world: &mut World,
-    client: ClientId,
-    count: usize,
-    job: Duration,
-    fuse: Duration,
-) -> (u32, Duration) {
-    let hire = |world: &mut World| {
-        let client = world.add_client();
-        let terms = Terms { room: 200, deadline: seconds(100), ..Terms::new("default", GROUP) };
-        (client, world.join_pool(client, terms), Vec::new())
-    };
-    reach_last_attempt(world, client);
-    let mut workers = Vec::from_iter((0..count).map(|_| hire(world)));
-    let (mut deaths, mut last_begun, mut longest_gap) = (0, Duration::ZERO, Duration::ZERO);
-    for step in 0..400 {
-        let now = seconds(step);
-        send_to(world, client, &Subject::new("default", &format!("job{step}")));
-        world.run_for(seconds(1));
-        if paused(world, client, &chat()).parked {
-            workers.into_iter().for_each(|(member, ..)| world.close_client(member));
-            return (deaths, longest_gap);
-        }
-        for hired in &mut workers {
-            let (loans, known) = (world.worker(hired.1).loans.clone(), hired.2.len());
-            if loans[known..].iter().any(|&loan| *world.hold(loan).subject() != chat()) {
-                last_begun = now;
-            }
-            hired.2.resize(loans.len(), now);
-            for (loan, began) in loans.into_iter().zip(hired.2.clone()) {
-                let is_poison = *world.hold(loan).subject() == chat();
-                if is_poison && now == began + fuse {
-                    world.kill_client(hired.0);
-                    (deaths, *hired) = (deaths + 1, hire(world));
-                    break;
-                } else if !is_poison && now == began + job {
-                    commit_all(world, loan);
-                }
-            }
-        }
-        longest_gap = longest_gap.max(now - last_begun);
-    }
-    panic!("the poison message has killed {deaths} more workers, and is not parked");
-}
-
-#[test]
-fn one_worker_of_a_busy_pool_drains_for_a_last_attempt_and_the_others_go_on() {
-    play_so_often(3, modelled, |world, client| {
-        let (deaths, gap) = park_in_a_busy_pool(world, client, 2, seconds(20), seconds(1));
-        assert!(deaths == 1 && gap <= seconds(3), "{deaths} deaths, and no job began for {gap:?}");
-    });
-}
-
-#[test]
-fn the_only_worker_of_a_busy_pool_drains_for_a_last_attempt() {
-    play_so_often(2, modelled, |world, client| {
-        let (deaths, gap) = park_in_a_busy_pool(world, client, 1, seconds(15), seconds(1));
-        assert!(deaths == 1 && gap <= seconds(20), "{deaths} deaths, and no job began for {gap:?}");
-    });
-}
-
-#[test]
-fn a_message_that_slowly_kills_the_only_worker_of_a_busy_pool_is_left_alone_for_ever_longer() {
-    play_so_often(2, modelled, |world, client| {
-        assert_eq!(park_in_a_busy_pool(world, client, 1, seconds(2), seconds(14)).0, 3);
-    });
-}
-
 /// Hires a worker as the turns layer does, and waits for its loan.
 fn busy_server(world: &mut World) -> (ClientId, HoldId) {
     let client = world.add_client();
     let terms = Terms { deadline: seconds(4), keeps_alive: true, ..Terms::new("default", GROUP) };
     let worker = world.join_pool(client, terms);
-    let loan = await_loans(world, worker, 1, seconds(10));
+    let loan = await_loans(world, worker, 1, seconds(20));
     (client, loan)
 }
 
 #[test]
-fn a_message_that_freezes_workers_is_parked() {
+fn a_message_that_freezes_workers_backs_off() {
     play(3, |world, client| {
         limit_attempts(world, client, 3);
         world.sent(client);
@@ -437,8 +142,10 @@ fn a_message_that_freezes_workers_is_parked() {
             world.freeze(frozen[attempts - 1].0);
             world.run_for(millis(4_200));
             let paused = paused(world, client, &chat());
-            assert_eq!((paused.attempts as usize, paused.parked), (attempts, attempts == 4));
+            assert_eq!((paused.attempts as usize, paused.parked), (attempts, false));
         }
+        world.run_for(seconds(15));
+        assert!(is_crash_looping(world, client));
         frozen.iter().for_each(|&(server, _)| world.thaw(server));
         world.run_for(seconds(1));
         assert!(frozen.iter().all(|&(_, loan)| world.hold(loan).lost == Some(Code::LoanOverrun)));
@@ -571,23 +278,6 @@ fn fall_silent_in_a_large_cluster(is_relay_at_fault: bool) {
     }
 }
 
-#[test]
-fn a_cut_during_a_last_attempt_parks_nothing() {
-    play(1, |world, client| {
-        limit_attempts(world, client, 2);
-        world.sent(client);
-        lose_a_worker(world, 1);
-        lose_a_worker(world, 1);
-        let (server, loan) = busy_server(world);
-        world.cut_client(server, A);
-        world.call_hold(loan, HoldOperation::Extend(seconds(4)));
-        world.run_for(seconds(5));
-        world.heal();
-        world.run_for(seconds(2));
-        assert!(!paused(world, client, &chat()).parked, "a cut parked a turn");
-    });
-}
-
 /// One node, whose answers are compared with a model of its log.
 fn modelled(seed: u64) -> Setup {
     let mut setup = Setup::plain(1, seed);
@@ -605,17 +295,16 @@ fn keep_alive(world: &mut World, loan: HoldId, span: Duration) {
     }
 }
 
-/// Sends a message that loses two workers, so that its next loan is its last attempt.
-fn reach_last_attempt(world: &mut World, client: ClientId) {
+/// Sends a message that loses so many workers that one more quick death puts it in a crash loop.
+fn approach_crash_loop(world: &mut World, client: ClientId) {
     limit_attempts(world, client, 2);
     world.sent(client);
-    lose_a_worker(world, 1);
-    lose_a_worker(world, 1);
+    (0..3).for_each(|_| lose_a_worker(world, 1));
 }
 
-/// Whether the last attempt has been counted, and the channel is held back without being parked.
-fn awaits_parking(world: &mut World, client: ClientId) -> bool {
-    matches!(paused(world, client, &chat()), Paused { attempts: 3, parked: false, retry_at: 1.., .. })
+/// Whether that death has been counted, and the channel backs off without being parked.
+fn is_crash_looping(world: &mut World, client: ClientId) -> bool {
+    matches!(paused(world, client, &chat()), Paused { attempts: 4, parked: false, retry_at: 1.., .. })
 }
 
 /// Takes a client's machine off the network, with no connection closed.
@@ -624,34 +313,20 @@ fn vanish(world: &mut World, client: ClientId) {
 }
 
 #[test]
-fn a_cut_during_a_last_attempt_leaves_nothing_parked() {
-    // The first cut leaves the connection as it is, and the last outlasts the calls' deadlines.
-    for cut in [millis(4_300), seconds(10), seconds(70)] {
+fn a_worker_that_is_back_from_a_cut_ends_the_crash_loop_that_it_began() {
+    // The first cut leaves the connection as it is.
+    for cut in [millis(4_300), seconds(10)] {
         play_on(modelled, |world, client| {
-            reach_last_attempt(world, client);
+            approach_crash_loop(world, client);
             let (server, loan) = busy_server(world);
             world.cut_client(server, A);
             keep_alive(world, loan, cut);
-            assert!(awaits_parking(world, client));
+            assert!(is_crash_looping(world, client));
             world.heal();
-            world.run_until("the back-off ends", seconds(4), |world| !awaits_parking(world, client));
-            assert_eq!(paused(world, client, &chat()), Paused { attempts: 2, ..Paused::default() });
+            world.run_until("the back-off ends", seconds(4), |world| !is_crash_looping(world, client));
+            assert_eq!(paused(world, client, &chat()), Paused { attempts: 3, ..Paused::default() });
         });
     }
-}
-
-#[test]
-fn a_channel_that_was_seen_parked_stays_so_until_an_operator_acts() {
-    play(1, |world, client| {
-        reach_last_attempt(world, client);
-        let (server, loan) = busy_server(world);
-        world.cut_client(server, A);
-        keep_alive(world, loan, seconds(5));
-        let was_parked = paused(world, client, &chat()).parked;
-        world.heal();
-        world.run_for(seconds(2));
-        assert!(!was_parked || paused(world, client, &chat()).parked, "a parking ended without an operator");
-    });
 }
 
 #[test]
@@ -675,9 +350,9 @@ fn a_holder_ends_a_parking_only_after_it_has_committed_the_message() {
 }
 
 #[test]
-fn a_frozen_relay_costs_a_last_attempt_nothing() {
+fn a_frozen_relay_costs_a_loan_no_attempt() {
     play(3, |world, client| {
-        reach_last_attempt(world, client);
+        approach_crash_loop(world, client);
         let (server, loan) = busy_server(world);
         world.cut_client(server, A);
         world.cut_client(server, C);
@@ -689,18 +364,18 @@ fn a_frozen_relay_costs_a_last_attempt_nothing() {
         world.heal();
         world.run_for(seconds(3));
         let Paused { attempts, parked, .. } = paused(world, client, &chat());
-        assert_eq!((attempts, parked), (2, false));
+        assert_eq!((attempts, parked), (3, false));
     });
 }
 
 #[test]
-fn a_holder_gets_the_message_when_the_worker_of_its_last_attempt_is_back_from_a_cut() {
+fn a_holder_gets_the_message_when_the_worker_that_began_its_crash_loop_is_back_from_a_cut() {
     play(3, |world, client| {
-        reach_last_attempt(world, client);
+        approach_crash_loop(world, client);
         let (server, loan) = busy_server(world);
         vanish(world, server);
         keep_alive(world, loan, seconds(10));
-        assert!(awaits_parking(world, client));
+        assert!(is_crash_looping(world, client));
         let hold = world.attached(client);
         world.run_for(seconds(1));
         assert_eq!(world.hold(hold).taken, []);
@@ -709,74 +384,20 @@ fn a_holder_gets_the_message_when_the_worker_of_its_last_attempt_is_back_from_a_
     });
 }
 
-/// Has the connections of a last attempt's worker closed, and the worker come back 10 s later.
-fn reconnect_slowly_in_a_last_attempt(world: &mut World, client: ClientId) -> [bool; 2] {
-    reach_last_attempt(world, client);
-    let (slow, worker) = hire(world);
-    await_loans(world, worker, 1, seconds(10));
-    world.freeze(slow);
-    world.kill_connections(slow);
-    world.run_for(seconds(10));
-    let was_parked = paused(world, client, &chat()).parked;
-    world.thaw(slow);
-    world.run_for(seconds(2));
-    [was_parked, paused(world, client, &chat()).parked]
-}
-
 #[test]
-fn a_slow_worker_s_return_ends_no_parking() {
+fn a_holder_s_commit_ends_a_crash_loop() {
     play_on(modelled, |world, client| {
-        assert_eq!(reconnect_slowly_in_a_last_attempt(world, client), [true; 2])
-    });
-}
-
-/// A worker that is silent beyond its grace period counts as dead.
-#[test]
-fn a_channel_that_a_slow_reconnect_has_parked_keeps_its_message_until_it_is_resumed() {
-    play(1, |world, client| {
-        reconnect_slowly_in_a_last_attempt(world, client);
-        assert!(paused(world, client, &chat()).attempts <= 3, "a silence was charged twice");
-        resume(world, client, &chat());
-        let (message, hold) = (world.last(client).unwrap(), world.attached(client));
-        world.committed(hold, message);
-    });
-}
-
-#[test]
-fn a_holder_s_commit_ends_the_back_off_before_parking() {
-    play_on(modelled, |world, client| {
-        reach_last_attempt(world, client);
+        approach_crash_loop(world, client);
         let (first, second) = (world.last(client).unwrap(), world.sent(client));
         let (server, loan) = busy_server(world);
         vanish(world, server);
         keep_alive(world, loan, seconds(5));
         world.kill_client(server);
-        assert!(awaits_parking(world, client));
+        assert!(is_crash_looping(world, client));
         let hold = world.attached(client);
         let commit = world.call_hold(hold, HoldOperation::Commit(first));
         world.outcome(commit).unwrap();
         world.await_message(hold, second);
-    });
-}
-
-#[test]
-fn an_earlier_cut_keeps_later_deaths_from_parking() {
-    play_on(modelled, |world, client| {
-        limit_attempts(world, client, 2);
-        world.sent(client);
-        let (server, loan) = busy_server(world);
-        vanish(world, server);
-        keep_alive(world, loan, seconds(5));
-        (0..2).for_each(|_| lose_a_worker(world, 1));
-        world.run_for(seconds(1));
-        assert!(awaits_parking(world, client));
-        world.heal();
-        world.run_for(seconds(4));
-        // The server has the last attempt now, and no doubt is left.
-        assert_eq!(paused(world, client, &chat()), Paused { attempts: 2, ..Paused::default() });
-        world.kill_client(server);
-        world.run_for(seconds(1));
-        assert!(paused(world, client, &chat()).parked);
     });
 }
 
@@ -786,29 +407,6 @@ fn slow_worker(world: &mut World, deadline: Duration) -> ClientId {
     let worker = world.join_pool(client, Terms { deadline, ..Terms::new("default", GROUP) });
     await_loans(world, worker, 1, seconds(10));
     client
-}
-
-#[test]
-fn a_short_cut_parks_nothing_although_the_lost_extend_is_sent_again_only_much_later() {
-    for (start, end) in [(900, 2_400), (900, 3_300), (1_400, 3_300)] {
-        play_so_often(1, modelled, |world, client| {
-            limit_attempts(world, client, 2);
-            world.sent(client);
-            for _ in 0..2 {
-                let (server, _) = busy_server(world);
-                world.freeze(server);
-                world.run_for(millis(4_200));
-            }
-            let (server, _) = busy_server(world);
-            world.run_for(millis(start));
-            vanish(world, server);
-            world.run_for(millis(end - start));
-            world.unstall(server);
-            world.freeze(server);
-            world.run_for(millis(4_200 - end));
-            assert!(awaits_parking(world, client), "{start} to {end} ms");
-        });
-    }
 }
 
 #[test]
@@ -831,7 +429,7 @@ fn machines_that_vanish_together_all_cost_their_attempts() {
 }
 
 #[test]
-fn a_message_that_takes_machines_down_is_parked() {
+fn a_message_that_takes_machines_down_costs_an_attempt_for_each() {
     play_so_often(1, modelled, |world, client| {
         limit_attempts(world, client, 2);
         world.sent(client);
@@ -842,15 +440,108 @@ fn a_message_that_takes_machines_down_is_parked() {
             world.run_for(deadline + millis(200));
             assert_eq!(paused(world, client, &chat()).attempts, attempts);
         }
-        let (_, spare) = hire(world);
-        world.run_for(seconds(595));
-        assert!(awaits_parking(world, client));
-        world.run_for(seconds(10));
-        assert!(paused(world, client, &chat()).parked);
-        world.heal();
-        world.run_for(seconds(10));
-        assert!(paused(world, client, &chat()).parked && world.worker(spare).loans.is_empty());
     });
+}
+
+/// How long the channel backs off from now, measured by when a new worker gets it. That worker dies at once.
+fn time_to_next_death(world: &mut World) -> Duration {
+    let (began, (member, worker)) = (world.now(), hire(world));
+    await_loans(world, worker, 1, seconds(600));
+    world.kill_client(member);
+    world.now() - began
+}
+
+#[test]
+fn deaths_back_a_channel_off_for_ever_longer_and_it_goes_on_unaided() {
+    play_so_often(2, modelled, |world, client| {
+        approach_crash_loop(world, client);
+        let waits = [(); 2].map(|()| time_to_next_death(world).as_secs());
+        assert!((4..=17).contains(&waits[0]) && (16..=33).contains(&waits[1]), "{waits:?}");
+        let (_, worker) = hire(world);
+        world.run_for(seconds(128));
+        assert!(world.worker(worker).loans.is_empty() && !paused(world, client, &chat()).parked);
+        let loan = await_loans(world, worker, 1, seconds(386));
+        commit_all(world, loan);
+        assert_eq!(paused(world, client, &chat()), Paused::default());
+    });
+}
+
+#[test]
+fn a_crash_loop_outlasts_a_failover_and_ends_with_a_resume() {
+    play(3, |world, client| {
+        approach_crash_loop(world, client);
+        lose_a_worker(world, 1);
+        world.run_for(seconds(1));
+        world.kill(A);
+        let (_, worker) = hire(world);
+        world.run_for(seconds(8));
+        assert!(is_crash_looping(world, client));
+        resume(world, client, &chat());
+        let loan = await_loans(world, worker, 1, seconds(1));
+        assert_eq!(world.hold(loan).held.unwrap().paused, Paused::default());
+        commit_all(world, loan);
+    });
+}
+
+#[test]
+fn a_slow_reconnect_parks_nothing_and_ends_its_crash_loop() {
+    play_on(modelled, |world, client| {
+        approach_crash_loop(world, client);
+        let (slow, worker) = hire(world);
+        await_loans(world, worker, 1, seconds(20));
+        world.freeze(slow);
+        world.kill_connections(slow);
+        world.run_for(seconds(10));
+        assert!(is_crash_looping(world, client));
+        world.thaw(slow);
+        await_loans(world, worker, 2, seconds(2));
+        assert_eq!(paused(world, client, &chat()), Paused { attempts: 3, ..Paused::default() });
+    });
+}
+
+/// Runs a poison message, which kills its worker after `fuse`, beside 20 jobs that outlast the test.
+/// Gives how many workers die in three minutes, and the longest that any of the jobs is without a worker in all.
+fn poison_a_busy_pool(world: &mut World, client: ClientId, size: usize, fuse: Duration) -> (u32, Duration) {
+    const STEP: Duration = millis(100);
+    let hire = |world: &mut World| {
+        let member = world.add_client();
+        let terms = Terms { room: 64, deadline: seconds(600), ..Terms::new("default", GROUP) };
+        (member, world.join_pool(member, terms), Duration::ZERO)
+    };
+    limit_attempts(world, client, 3);
+    let jobs = Vec::from_iter((0..20).map(|number| Subject::new("default", &format!("job{number}"))));
+    jobs.iter().chain([&chat()]).for_each(|subject| send_to(world, client, subject));
+    let mut workers = Vec::from_iter((0..size).map(|_| hire(world)));
+    let (mut deaths, mut waits) = (0, vec![Duration::ZERO; jobs.len()]);
+    for _ in 0..1_800 {
+        world.run_for(STEP);
+        let has = |world: &World, worker, subject: &Subject| {
+            world.worker(worker).loans.iter().any(|&loan| world.hold(loan).subject() == subject)
+        };
+        for (job, wait) in jobs.iter().zip(&mut waits) {
+            *wait += STEP * u32::from(!workers.iter().any(|hired| has(world, hired.1, job)));
+        }
+        for hired in &mut workers {
+            hired.2 += STEP * u32::from(has(world, hired.1, &chat()));
+            if hired.2 >= fuse {
+                world.kill_client(hired.0);
+                (*hired, deaths) = (hire(world), deaths + 1);
+            }
+        }
+    }
+    assert!(!paused(world, client, &chat()).parked);
+    workers.into_iter().for_each(|(member, ..)| world.close_client(member));
+    (deaths, waits.into_iter().max().unwrap())
+}
+
+#[test]
+fn a_poison_message_soon_backs_off_and_costs_the_jobs_beside_it_under_a_minute() {
+    for (size, fuse) in [(1, millis(100)), (3, millis(100)), (1, seconds(14)), (3, seconds(14))] {
+        play_so_often(3, modelled, |world, client| {
+            let (deaths, wait) = poison_a_busy_pool(world, client, size, fuse);
+            assert!(deaths <= 6 && wait < seconds(60), "{size} workers, {fuse:?}: {deaths} deaths, {wait:?}");
+        });
+    }
 }
 
 #[test]
@@ -936,7 +627,7 @@ fn a_worker_that_vanishes_during_a_suspension_or_a_pause_of_its_leader_costs_no_
 }
 
 #[test]
-fn workers_that_wake_from_a_freeze_and_open_the_shard_again_end_no_parking() {
+fn workers_that_wake_from_a_freeze_and_open_the_shard_again_take_no_deaths_back() {
     // After a minute the leader has closed their connections. Otherwise it is a failover that has them open the shard.
     for freeze in [seconds(5), seconds(70)] {
         play(3, |world, client| {
@@ -949,34 +640,17 @@ fn workers_that_wake_from_a_freeze_and_open_the_shard_again_end_no_parking() {
                 frozen.push(server);
                 world.run_for(millis(4_200));
             }
+            // Otherwise a server that wakes would borrow the channel, and overrun again.
+            world.attached(client);
             world.run_for(freeze);
             frozen.into_iter().for_each(|server| world.thaw(server));
             world.run_for(seconds(2));
             world.kill(A);
             world.run_for(seconds(5));
             let Paused { attempts, parked, .. } = paused(world, client, &chat());
-            assert_eq!((attempts, parked), (3, true));
+            assert_eq!((attempts, parked), (3, false));
         });
     }
-}
-
-#[test]
-fn a_death_that_a_resume_has_cleared_is_not_taken_back_from_later_ones() {
-    play_on(modelled, |world, client| {
-        limit_attempts(world, client, 2);
-        let (slow, _) = busy_worker(world, client);
-        world.freeze(slow);
-        world.kill_connections(slow);
-        world.run_for(seconds(1));
-        let resume = world.call(client, &chat(), None, Operation::Resume);
-        world.outcome(resume).unwrap();
-        (0..3).for_each(|_| lose_a_worker(world, 1));
-        world.run_for(seconds(1));
-        world.thaw(slow);
-        world.run_for(seconds(2));
-        let Paused { attempts, parked, .. } = paused(world, client, &chat());
-        assert_eq!((attempts, parked), (3, true));
-    });
 }
 
 #[test]
@@ -995,7 +669,7 @@ fn a_worker_that_wakes_from_a_freeze_and_opens_the_shard_again_takes_no_death_ba
 }
 
 #[test]
-fn a_death_that_a_resume_has_cleared_is_not_taken_back_from_a_later_one_that_parked_nothing() {
+fn a_death_that_a_resume_has_cleared_is_not_taken_back_from_a_later_one() {
     play_on(modelled, |world, client| {
         let (slow, _) = busy_worker(world, client);
         world.freeze(slow);
@@ -1036,7 +710,7 @@ fn a_flood_of_late_extends_logs_one_acquittal() {
 
 /// A death cannot be traced to one of a worker's messages, so each may be charged.
 #[test]
-fn a_bystander_that_shares_three_deaths_with_a_poison_message_still_gets_a_last_attempt() {
+fn a_bystander_that_shares_three_deaths_with_a_poison_message_goes_on() {
     play(3, |world, client| {
         limit_attempts(world, client, 3);
         let subjects = [chat(), Subject::new("default", "poison")];
@@ -1327,7 +1001,7 @@ fn a_death_counts_against_an_overrun_loan_only_until_its_handler_lets_go() {
 }
 
 #[test]
-fn a_message_that_kills_its_workers_after_their_deadlines_is_parked() {
+fn a_message_that_kills_its_workers_after_their_deadlines_backs_off() {
     play_so_often(3, modelled, |world, client| {
         limit_attempts(world, client, 3);
         world.sent(client);
@@ -1337,7 +1011,7 @@ fn a_message_that_kills_its_workers_after_their_deadlines_is_parked() {
             (member, world.join_pool(member, terms), 0)
         };
         let (mut workers, mut deaths) = ([(); 3].map(|()| hire(world)), 0);
-        for _ in 0..600 {
+        for _ in 0..1_200 {
             world.run_for(millis(100));
             for hired in &mut workers {
                 let (member, worker, steps) = hired;
@@ -1350,29 +1024,9 @@ fn a_message_that_kills_its_workers_after_their_deadlines_is_parked() {
                 }
             }
         }
-        assert_eq!((deaths, paused(world, client, &chat()).parked), (4, true));
-    });
-}
-
-#[test]
-fn a_last_attempt_that_has_overrun_is_not_parked_for_a_later_loan_s_death() {
-    play_so_often(2, modelled, |world, client| {
-        limit_attempts(world, client, 2);
-        world.sent(client);
-        lose_a_worker(world, 1);
-        lose_a_worker(world, 1);
-        let member = world.add_client();
-        let terms = Terms { deadline: seconds(1), room: 1, ..Terms::new("default", GROUP) };
-        let worker = world.join_pool(member, terms);
-        let loan = await_loans(world, worker, 1, seconds(10));
-        world.stall(loan);
-        world.run_for(seconds(2));
-        let other = world.join_pool(member, Terms { prefix: "bad".into(), ..Terms::new("default", GROUP) });
-        send_to(world, client, &Subject::new("default", "bad"));
-        await_loans(world, other, 1, seconds(10));
-        world.kill_client(member);
+        assert!((4..=6).contains(&deaths), "it has killed {deaths} workers");
         world.run_for(seconds(1));
-        assert!(!paused(world, client, &chat()).parked);
+        assert!(matches!(paused(world, client, &chat()), Paused { parked: false, retry_at: 1.., .. }));
     });
 }
 

@@ -133,7 +133,7 @@ fn the_commands_of_an_entry() {
         change(Change::SuspendUntil(5)),
         change(Change::SuspendFor(5)),
         change(Change::Resume),
-        change(Change::Fail { reason: "", round: None, shared: false }),
+        change(Change::Fail { reason: "", round: None, cause: runnel_model::channel::FailCause::Message }),
         change(Change::Delete { force: true }),
         change(Change::Borrow { turn: 5 }),
         change(Change::CommitAndSuspend { position: Position::new(5, 6), end: 7, is_time: true }),
@@ -154,9 +154,17 @@ fn the_commands_of_an_entry() {
         Command::Restamp(key, Position::new(3, 4), 5, Extent { messages: 2, bytes: 6 }),
         Command::Restamped(TopicId(1), 2),
         Command::Full(TopicId(1), Full { of_channels: 5, of_bytes: 0, of_loan_headroom: 0 }),
-        change(Change::Fail { reason: "r", round: None, shared: false }),
+        change(Change::Fail { reason: "r", round: None, cause: runnel_model::channel::FailCause::Message }),
         change(Change::Skip(Position::new(5, 6))),
-        Command::Abandon(key, GroupId(2), Token(4), runnel_model::channel::Evidence::Certain),
+        Command::DeathInFormat7(
+            key,
+            GroupId(2),
+            Token(4),
+            runnel_model::channel::format7::Death {
+                evidence: runnel_model::channel::format7::Evidence::Certain,
+                overrun: None,
+            },
+        ),
         Command::Acquit(key, GroupId(2), Position::new(3, 4), Token(5)),
         Command::Doubt(5),
     ];

@@ -1,4 +1,4 @@
-//! Turns as readers see them, with what no record says: that a conversation is parked or suspended.
+//! Turns as readers see them, with what no record says: that a conversation is parked, suspended or backing off.
 
 use std::borrow::Cow;
 use std::fmt;
@@ -47,10 +47,15 @@ pub(super) struct Standing {
     pub committed: u64,
 }
 
+/// A turn that backs off for more than so many milliseconds is shown as postponed.
+const LONG_BACKOFF: u64 = 10_000;
+
 #[derive(Clone, Copy, PartialEq)]
 pub(super) struct Pause {
     pub turn: u64,
     is_parked: bool,
+    /// The end of a long back-off, unless the conversation is suspended too.
+    retry_at: Option<u64>,
 }
 
 impl Standing {
@@ -90,8 +95,12 @@ impl Conversation {
         let paused = group.paused.unwrap_or_default();
         // A shorter suspension may be the end of a postponement, or a worker's pause.
         let is_suspended = paused.suspended_until > self.topic.io.time() + HEARTBEAT.as_millis() as u64;
-        let stuck = self.due().filter(|_| paused.parked || is_suspended);
-        self.standing.pause = stuck.map(|turn| Pause { turn: turn.seq, is_parked: paused.parked });
+        let is_shown = before.pause.is_some_and(|pause| pause.retry_at == Some(paused.retry_at));
+        let retry_at = Some(paused.retry_at).filter(|&at| {
+            !is_suspended && at > self.topic.io.time() + if is_shown { 0 } else { LONG_BACKOFF }
+        });
+        let stuck = self.due().filter(|_| paused.parked || is_suspended || retry_at.is_some());
+        self.standing.pause = stuck.map(|turn| Pause { turn: turn.seq, is_parked: paused.parked, retry_at });
         if last <= position {
             self.standing.committed = group.committed.unwrap_or_default().seq;
         }
@@ -121,6 +130,7 @@ impl Conversation {
         let shown = match pause {
             _ if is_skipped => shown.with("status", Status::Failed),
             Some(Pause { is_parked: true, .. }) => shown.with("status", "parked"),
+            Some(Pause { retry_at: Some(_), .. }) => shown.with("status", Status::Postponed),
             _ => shown.with("status", turn.status).with_flag("suspended", pause.is_some()),
         };
         let shown = if parts.iter().all(Part::is_plain) { shown } else { shown.with_parts(parts) };
@@ -130,7 +140,7 @@ impl Conversation {
             .with("cursor", self.cursor(turn).to_string())
             .with("attempt", turn.attempt)
             .with("resumed", turn.resumed)
-            .with("until", turn.until)
+            .with("until", pause.filter(|it| !it.is_parked).and_then(|it| it.retry_at).or(turn.until))
             .with("stopping", turn.halt.is_some())
             .with("wait", &turn.wait)
             .with("replies", &turn.replies)

@@ -177,7 +177,10 @@ impl Worker<'_> {
                         _ = done.send(outcome);
                     }
                 }
-                News::Death(cause) => return Err(refused(Code::BadRequest, cause)),
+                News::Death(cause) => {
+                    self.has_handler_died = true;
+                    return Err(refused(Code::BadRequest, cause));
+                }
                 News::Ending(ending) => {
                     self.handler.iter_mut().for_each(Handler::cancel);
                     return Ok(ending);

@@ -2,14 +2,11 @@
 //!
 //! A suspect is a turn that has failed twice. It is to blame for a death only if no other turn shared its process,
 //! and its transcript says whether one did.
-//!
-//! A separate handler can die without its server. A failure beside another turn is then reported as shared, so that
-//! the broker does not park the turn, but has the pool find it a server of its own.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use runnel_client_core::{Channel, Instant, Operation, Outcome};
+use runnel_client_core::{Channel, Instant, Outcome};
 use runnel_proto::wire::Append;
 use runnel_proto::wire::append::Mode;
 
@@ -61,15 +58,10 @@ pub(super) fn blamed(turn: &Turn, failures: u32) -> u32 {
 }
 
 impl Suspicion {
-    pub async fn admit(server: &Server, name: &str, turn: &Turn, failures: u32) -> Outcome<Suspicion> {
-        let (topic, mut is_last) = (&server.topic, false);
-        if server.settings.has_separate_handler {
-            let cluster = topic.io.cluster(Operation::Ready).await?;
-            let max_attempts = cluster.topic(topic.name.as_bytes()).map_or(0, |it| it.max_attempts);
-            is_last = max_attempts != 0 && failures >= max_attempts - 1;
-        }
+    pub fn admit(server: &Server, name: &str, turn: &Turn, failures: u32) -> Suspicion {
+        let topic = &server.topic;
         let (all, number) = (lock(&topic.registry).suspects.clone(), topic.io.new_number());
-        let suspect = (failures >= SUSPECT_FAILURES || is_last).then(|| Suspect {
+        let suspect = (failures >= SUSPECT_FAILURES).then(|| Suspect {
             number,
             conversation: topic.channel(name),
             id: turn.id.clone(),
@@ -81,7 +73,7 @@ impl Suspicion {
             all.latest_end
         });
         let unsafe_until = latest_end.filter(|_| server.settings.has_separate_handler).map(|at| at + DYING);
-        Ok(Suspicion { all, number, suspect, io: topic.io.clone(), unsafe_until })
+        Suspicion { all, number, suspect, io: topic.io.clone(), unsafe_until }
     }
 
     /// Completes the turn's `start`. Its handler may kill the process at once, so the other suspect's record comes first.
@@ -107,7 +99,7 @@ impl Suspicion {
     }
 
     /// Whether another turn has run beside this one at any time.
-    pub fn has_company(&self) -> bool {
+    fn has_company(&self) -> bool {
         self.all.with(|all| all.unaccompanied != Some(self.number))
     }
 }

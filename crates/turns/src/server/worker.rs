@@ -15,7 +15,7 @@ use std::time::Duration;
 use futures_channel::oneshot;
 use futures_util::future::OptionFuture;
 use futures_util::stream::FuturesUnordered;
-use futures_util::{FutureExt, StreamExt, TryFutureExt};
+use futures_util::{FutureExt, StreamExt};
 use runnel_client_core::{Failure, HoldOperation, Instant, Outcome, Suspension};
 use runnel_proto::limits::LOAN_PRODUCER;
 use runnel_proto::name::TURNS_INDEX;
@@ -111,6 +111,8 @@ pub(super) struct Worker<'a> {
     /// The outputs that this worker has created or closed, by their epochs, each with its last position.
     pub outputs: BTreeMap<u64, Position>,
     pub handler: Option<Handler<'a>>,
+    /// Whether the handler was another process, and has died.
+    pub has_handler_died: bool,
     suspicion: Option<Suspicion>,
     pub next_seq: u64,
     /// Whether this worker has appended a `start` or an `end`, which has the answer of every earlier output.
@@ -129,6 +131,7 @@ pub(super) async fn run(server: &Server, loan: Loan) {
         max_record_bytes: 0,
         outputs: BTreeMap::new(),
         handler: None,
+        has_handler_died: false,
         suspicion: None,
         next_seq: 0,
         has_recorded_answer: false,
@@ -263,15 +266,7 @@ impl Worker<'_> {
                 Some(status) => Ending::halted(status).to_record(&turn.id, turn.resumed, topic.io.time()),
                 None => {
                     if self.suspicion.is_none() {
-                        let admitted =
-                            Suspicion::admit(self.server, name, &turn, self.failures()).map_ok(Some);
-                        match race(admitted, self.loan.news_after(position).map_ok(|()| None)).await? {
-                            Some(suspicion) => self.suspicion = Some(suspicion),
-                            None => {
-                                self.conversation.catch_up().await?;
-                                continue;
-                            }
-                        }
+                        self.suspicion = Some(Suspicion::admit(self.server, name, &turn, self.failures()));
                     }
                     self.outputs.insert(token, outputs::create(topic, topic.output(name, token)).await?);
                     let record = Object::of_type("start").with("id", &turn.id).with("epoch", token);
@@ -475,9 +470,7 @@ impl Worker<'_> {
         } else {
             let error = failure.error().clone();
             topic.io.emit(Event::Problem { call: self.server.call, conversation: name.clone(), error });
-            let shared = self.server.settings.has_separate_handler
-                && self.suspicion.as_ref().is_some_and(Suspicion::has_company);
-            _ = self.loan.fail(failure.to_string(), shared).await;
+            _ = self.loan.fail(failure.to_string(), self.has_handler_died).await;
         }
     }
 

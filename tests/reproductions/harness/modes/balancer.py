@@ -22,18 +22,18 @@ class Fleet(turn_servers.Fleet):
 
 
 def is_answered(it):
-    """A turn may be parked only if the check has killed four of its servers."""
-    return it.turns == it.wanted or it.killed >= 4 and any(status == "parked" for _, status, _ in it.turns)
+    """A turn may back off for long only if the check has killed four of its servers."""
+    return it.turns == it.wanted or it.killed >= 4 and any(status == "postponed" for _, status, _ in it.turns)
 
 
 class Mode(Base):
     SECONDS, GAP = 60, 4
     FAULTS = usual("kill", "terminate", "freeze", "isolate", "cut_one_link", "slow_links", "hang_syncs")
     RULES = [
-        Rule("C37 D63 a poison message is parked after four servers", "poison", lambda it: it.statuses == ["parked"] and it.deaths <= 4,
+        Rule("C37 D63 a poison message backs off after four servers", "poison", lambda it: it.statuses == ["postponed"] and it.deaths <= 4,
              lambda it: {"deaths": 5}),
-        Rule("D60 a stop ends a parked turn, and the next one runs", "stop", lambda it: it.statuses == ["stopped", "completed"],
-             lambda it: {"statuses": ["parked", "queued"]}),
+        Rule("D60 a stop ends a turn that backs off, and the next one runs", "stop", lambda it: it.statuses == ["stopped", "completed"],
+             lambda it: {"statuses": ["postponed", "queued"]}),
         Rule("D56 D57 D60 D63 each turn is answered once and in order", "conversation", is_answered, lambda it: {"turns": it.turns[1:], "killed": 0}),
         Rule("D59 what a reader has seen is never taken back", "conversation", lambda it: not it.taken_back, lambda it: {"taken_back": ["1 2 "]}),
         Rule("D62 a postponed turn runs again at its time", "postponed",
@@ -52,7 +52,7 @@ class Mode(Base):
         return [self.keep_talking(n) for n in range(6)]
 
     async def harm(self):
-        """The documents count no death during a failover, so the nodes are left alone until the poison has been parked."""
+        """The documents count no death during a failover, so the nodes are left alone until the poison backs off."""
         await self.postpone()
         self.has_begun.set()
         await self.poison()
@@ -78,7 +78,7 @@ class Mode(Base):
 
     async def poison(self):
         await self.turns.send("poison", "crash")
-        await turn_servers.comes_to(self.turns, "poison", ["parked"], 50)
+        await turn_servers.comes_to(self.turns, "poison", ["postponed"], 50)
         self.note("poison", statuses=await statuses(self.turns, "poison"), deaths=len(self.fleet.attempts("poison")))
         await self.turns.send("poison", "count 1")
         await self.turns.stop("poison")

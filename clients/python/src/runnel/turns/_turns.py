@@ -75,7 +75,7 @@ class Turns:
 
         Args:
             idle: How long a new topic keeps a conversation after its last turn.
-            max_attempts: A new topic parks a conversation once one message has killed more servers than this.
+            max_attempts: In a new topic, a message that kills more servers than this backs off for hours.
             max_bytes: `send` refuses a message that would make a reader of its conversation need more memory.
         """
         turns = cls(client, topic, max_bytes)

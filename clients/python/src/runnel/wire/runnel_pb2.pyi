@@ -306,7 +306,7 @@ class Opened(_message.Message):
     def __init__(self, shard: _Optional[int] = ..., term: _Optional[int] = ..., session: _Optional[int] = ..., attempt: _Optional[int] = ..., last_call: _Optional[int] = ..., invites: bool = ..., end_hash: _Optional[int] = ...) -> None: ...
 
 class Call(_message.Message):
-    __slots__ = ("shard", "number", "awaited", "topic", "channel", "group", "token", "salt", "previous", "elapsed", "untaken", "on_behalf_of", "lease_condition", "skip_generation", "timeout", "shared_loan", "send", "commit", "attach", "reattach", "detach", "suspend", "resume", "fail", "read", "inspect", "delete", "list", "join", "extend", "append", "follow", "lease", "release", "skip", "admin", "describe")
+    __slots__ = ("shard", "number", "awaited", "topic", "channel", "group", "token", "salt", "previous", "elapsed", "untaken", "on_behalf_of", "lease_condition", "skip_generation", "timeout", "send", "commit", "attach", "reattach", "detach", "suspend", "resume", "fail", "read", "inspect", "delete", "list", "join", "extend", "append", "follow", "lease", "release", "skip", "admin", "describe")
     SHARD_FIELD_NUMBER: _ClassVar[int]
     NUMBER_FIELD_NUMBER: _ClassVar[int]
     AWAITED_FIELD_NUMBER: _ClassVar[int]
@@ -322,7 +322,6 @@ class Call(_message.Message):
     LEASE_CONDITION_FIELD_NUMBER: _ClassVar[int]
     SKIP_GENERATION_FIELD_NUMBER: _ClassVar[int]
     TIMEOUT_FIELD_NUMBER: _ClassVar[int]
-    SHARED_LOAN_FIELD_NUMBER: _ClassVar[int]
     SEND_FIELD_NUMBER: _ClassVar[int]
     COMMIT_FIELD_NUMBER: _ClassVar[int]
     ATTACH_FIELD_NUMBER: _ClassVar[int]
@@ -359,7 +358,6 @@ class Call(_message.Message):
     lease_condition: LeaseCondition
     skip_generation: int
     timeout: int
-    shared_loan: int
     send: Send
     commit: Position
     attach: Attach
@@ -381,7 +379,7 @@ class Call(_message.Message):
     skip: Position
     admin: _cluster_pb2.Admin
     describe: Empty
-    def __init__(self, shard: _Optional[int] = ..., number: _Optional[int] = ..., awaited: _Optional[int] = ..., topic: _Optional[bytes] = ..., channel: _Optional[bytes] = ..., group: _Optional[bytes] = ..., token: _Optional[int] = ..., salt: _Optional[int] = ..., previous: _Optional[int] = ..., elapsed: _Optional[int] = ..., untaken: bool = ..., on_behalf_of: _Optional[bytes] = ..., lease_condition: _Optional[_Union[LeaseCondition, _Mapping]] = ..., skip_generation: _Optional[int] = ..., timeout: _Optional[int] = ..., shared_loan: _Optional[int] = ..., send: _Optional[_Union[Send, _Mapping]] = ..., commit: _Optional[_Union[Position, _Mapping]] = ..., attach: _Optional[_Union[Attach, _Mapping]] = ..., reattach: _Optional[_Union[Reattach, _Mapping]] = ..., detach: _Optional[_Union[Empty, _Mapping]] = ..., suspend: _Optional[_Union[Suspend, _Mapping]] = ..., resume: _Optional[_Union[Empty, _Mapping]] = ..., fail: _Optional[_Union[Fail, _Mapping]] = ..., read: _Optional[_Union[Read, _Mapping]] = ..., inspect: _Optional[_Union[Empty, _Mapping]] = ..., delete: _Optional[_Union[Delete, _Mapping]] = ..., list: _Optional[_Union[List, _Mapping]] = ..., join: _Optional[_Union[Join, _Mapping]] = ..., extend: _Optional[int] = ..., append: _Optional[_Union[Append, _Mapping]] = ..., follow: _Optional[_Union[Follow, _Mapping]] = ..., lease: _Optional[int] = ..., release: _Optional[_Union[Empty, _Mapping]] = ..., skip: _Optional[_Union[Position, _Mapping]] = ..., admin: _Optional[_Union[_cluster_pb2.Admin, _Mapping]] = ..., describe: _Optional[_Union[Empty, _Mapping]] = ...) -> None: ...
+    def __init__(self, shard: _Optional[int] = ..., number: _Optional[int] = ..., awaited: _Optional[int] = ..., topic: _Optional[bytes] = ..., channel: _Optional[bytes] = ..., group: _Optional[bytes] = ..., token: _Optional[int] = ..., salt: _Optional[int] = ..., previous: _Optional[int] = ..., elapsed: _Optional[int] = ..., untaken: bool = ..., on_behalf_of: _Optional[bytes] = ..., lease_condition: _Optional[_Union[LeaseCondition, _Mapping]] = ..., skip_generation: _Optional[int] = ..., timeout: _Optional[int] = ..., send: _Optional[_Union[Send, _Mapping]] = ..., commit: _Optional[_Union[Position, _Mapping]] = ..., attach: _Optional[_Union[Attach, _Mapping]] = ..., reattach: _Optional[_Union[Reattach, _Mapping]] = ..., detach: _Optional[_Union[Empty, _Mapping]] = ..., suspend: _Optional[_Union[Suspend, _Mapping]] = ..., resume: _Optional[_Union[Empty, _Mapping]] = ..., fail: _Optional[_Union[Fail, _Mapping]] = ..., read: _Optional[_Union[Read, _Mapping]] = ..., inspect: _Optional[_Union[Empty, _Mapping]] = ..., delete: _Optional[_Union[Delete, _Mapping]] = ..., list: _Optional[_Union[List, _Mapping]] = ..., join: _Optional[_Union[Join, _Mapping]] = ..., extend: _Optional[int] = ..., append: _Optional[_Union[Append, _Mapping]] = ..., follow: _Optional[_Union[Follow, _Mapping]] = ..., lease: _Optional[int] = ..., release: _Optional[_Union[Empty, _Mapping]] = ..., skip: _Optional[_Union[Position, _Mapping]] = ..., admin: _Optional[_Union[_cluster_pb2.Admin, _Mapping]] = ..., describe: _Optional[_Union[Empty, _Mapping]] = ...) -> None: ...
 
 class Answer(_message.Message):
     __slots__ = ("shard", "number", "sent", "done", "held", "paused", "page", "channel", "listing", "cluster", "refused", "appended", "followed", "unknown", "pool_size")
@@ -508,20 +506,16 @@ class Deferred(_message.Message):
     def __init__(self, shard: _Optional[int] = ..., holds: _Optional[int] = ...) -> None: ...
 
 class Held(_message.Message):
-    __slots__ = ("token", "committed", "round", "paused", "isolated", "last_attempt")
+    __slots__ = ("token", "committed", "round", "paused")
     TOKEN_FIELD_NUMBER: _ClassVar[int]
     COMMITTED_FIELD_NUMBER: _ClassVar[int]
     ROUND_FIELD_NUMBER: _ClassVar[int]
     PAUSED_FIELD_NUMBER: _ClassVar[int]
-    ISOLATED_FIELD_NUMBER: _ClassVar[int]
-    LAST_ATTEMPT_FIELD_NUMBER: _ClassVar[int]
     token: int
     committed: Position
     round: int
     paused: Paused
-    isolated: bool
-    last_attempt: bool
-    def __init__(self, token: _Optional[int] = ..., committed: _Optional[_Union[Position, _Mapping]] = ..., round: _Optional[int] = ..., paused: _Optional[_Union[Paused, _Mapping]] = ..., isolated: bool = ..., last_attempt: bool = ...) -> None: ...
+    def __init__(self, token: _Optional[int] = ..., committed: _Optional[_Union[Position, _Mapping]] = ..., round: _Optional[int] = ..., paused: _Optional[_Union[Paused, _Mapping]] = ...) -> None: ...
 
 class Delivery(_message.Message):
     __slots__ = ("shard", "token", "message")
@@ -568,14 +562,14 @@ class Suspend(_message.Message):
     def __init__(self, until: _Optional[int] = ..., duration: _Optional[int] = ..., commit: _Optional[_Union[Position, _Mapping]] = ...) -> None: ...
 
 class Fail(_message.Message):
-    __slots__ = ("reason", "round", "shared")
+    __slots__ = ("reason", "round", "handler_died")
     REASON_FIELD_NUMBER: _ClassVar[int]
     ROUND_FIELD_NUMBER: _ClassVar[int]
-    SHARED_FIELD_NUMBER: _ClassVar[int]
+    HANDLER_DIED_FIELD_NUMBER: _ClassVar[int]
     reason: bytes
     round: int
-    shared: bool
-    def __init__(self, reason: _Optional[bytes] = ..., round: _Optional[int] = ..., shared: bool = ...) -> None: ...
+    handler_died: bool
+    def __init__(self, reason: _Optional[bytes] = ..., round: _Optional[int] = ..., handler_died: bool = ...) -> None: ...
 
 class Paused(_message.Message):
     __slots__ = ("suspended_until", "retry_at", "attempts", "parked")
@@ -782,28 +776,18 @@ class PoolSize(_message.Message):
     def __init__(self, members: _Optional[int] = ..., with_room: _Optional[int] = ...) -> None: ...
 
 class Offer(_message.Message):
-    __slots__ = ("shard", "member", "channel", "token", "offer", "isolated", "last_attempt", "overdue", "solitude", "another_drains")
+    __slots__ = ("shard", "member", "channel", "token", "offer")
     SHARD_FIELD_NUMBER: _ClassVar[int]
     MEMBER_FIELD_NUMBER: _ClassVar[int]
     CHANNEL_FIELD_NUMBER: _ClassVar[int]
     TOKEN_FIELD_NUMBER: _ClassVar[int]
     OFFER_FIELD_NUMBER: _ClassVar[int]
-    ISOLATED_FIELD_NUMBER: _ClassVar[int]
-    LAST_ATTEMPT_FIELD_NUMBER: _ClassVar[int]
-    OVERDUE_FIELD_NUMBER: _ClassVar[int]
-    SOLITUDE_FIELD_NUMBER: _ClassVar[int]
-    ANOTHER_DRAINS_FIELD_NUMBER: _ClassVar[int]
     shard: int
     member: int
     channel: bytes
     token: int
     offer: int
-    isolated: bool
-    last_attempt: bool
-    overdue: bool
-    solitude: int
-    another_drains: bool
-    def __init__(self, shard: _Optional[int] = ..., member: _Optional[int] = ..., channel: _Optional[bytes] = ..., token: _Optional[int] = ..., offer: _Optional[int] = ..., isolated: bool = ..., last_attempt: bool = ..., overdue: bool = ..., solitude: _Optional[int] = ..., another_drains: bool = ...) -> None: ...
+    def __init__(self, shard: _Optional[int] = ..., member: _Optional[int] = ..., channel: _Optional[bytes] = ..., token: _Optional[int] = ..., offer: _Optional[int] = ...) -> None: ...
 
 class Loan(_message.Message):
     __slots__ = ("member", "deadline", "turn")
@@ -816,22 +800,18 @@ class Loan(_message.Message):
     def __init__(self, member: _Optional[int] = ..., deadline: _Optional[int] = ..., turn: _Optional[int] = ...) -> None: ...
 
 class Pass(_message.Message):
-    __slots__ = ("shard", "member", "channel", "offer", "leave", "has_isolated", "has_last_attempt")
+    __slots__ = ("shard", "member", "channel", "offer", "leave")
     SHARD_FIELD_NUMBER: _ClassVar[int]
     MEMBER_FIELD_NUMBER: _ClassVar[int]
     CHANNEL_FIELD_NUMBER: _ClassVar[int]
     OFFER_FIELD_NUMBER: _ClassVar[int]
     LEAVE_FIELD_NUMBER: _ClassVar[int]
-    HAS_ISOLATED_FIELD_NUMBER: _ClassVar[int]
-    HAS_LAST_ATTEMPT_FIELD_NUMBER: _ClassVar[int]
     shard: int
     member: int
     channel: bytes
     offer: int
     leave: bool
-    has_isolated: bool
-    has_last_attempt: bool
-    def __init__(self, shard: _Optional[int] = ..., member: _Optional[int] = ..., channel: _Optional[bytes] = ..., offer: _Optional[int] = ..., leave: bool = ..., has_isolated: bool = ..., has_last_attempt: bool = ...) -> None: ...
+    def __init__(self, shard: _Optional[int] = ..., member: _Optional[int] = ..., channel: _Optional[bytes] = ..., offer: _Optional[int] = ..., leave: bool = ...) -> None: ...
 
 class Rejoin(_message.Message):
     __slots__ = ("shard", "member")
@@ -1099,23 +1079,26 @@ class Joiner(_message.Message):
     def __init__(self, address: _Optional[str] = ..., remedy: _Optional[str] = ...) -> None: ...
 
 class PoolCensus(_message.Message):
-    __slots__ = ("topic", "members", "queued_channels")
+    __slots__ = ("topic", "group", "members", "queued_channels")
     TOPIC_FIELD_NUMBER: _ClassVar[int]
+    GROUP_FIELD_NUMBER: _ClassVar[int]
     MEMBERS_FIELD_NUMBER: _ClassVar[int]
     QUEUED_CHANNELS_FIELD_NUMBER: _ClassVar[int]
     topic: str
+    group: str
     members: int
     queued_channels: int
-    def __init__(self, topic: _Optional[str] = ..., members: _Optional[int] = ..., queued_channels: _Optional[int] = ...) -> None: ...
+    def __init__(self, topic: _Optional[str] = ..., group: _Optional[str] = ..., members: _Optional[int] = ..., queued_channels: _Optional[int] = ...) -> None: ...
 
 class TopicCensus(_message.Message):
-    __slots__ = ("topic", "channels", "unread_channels", "unread_bytes", "suspended_channels", "parked_channels", "oldest_unread_age", "is_incomplete")
+    __slots__ = ("topic", "channels", "unread_channels", "unread_bytes", "suspended_channels", "parked_channels", "crash_looping_channels", "oldest_unread_age", "is_incomplete")
     TOPIC_FIELD_NUMBER: _ClassVar[int]
     CHANNELS_FIELD_NUMBER: _ClassVar[int]
     UNREAD_CHANNELS_FIELD_NUMBER: _ClassVar[int]
     UNREAD_BYTES_FIELD_NUMBER: _ClassVar[int]
     SUSPENDED_CHANNELS_FIELD_NUMBER: _ClassVar[int]
     PARKED_CHANNELS_FIELD_NUMBER: _ClassVar[int]
+    CRASH_LOOPING_CHANNELS_FIELD_NUMBER: _ClassVar[int]
     OLDEST_UNREAD_AGE_FIELD_NUMBER: _ClassVar[int]
     IS_INCOMPLETE_FIELD_NUMBER: _ClassVar[int]
     topic: str
@@ -1124,9 +1107,10 @@ class TopicCensus(_message.Message):
     unread_bytes: int
     suspended_channels: int
     parked_channels: int
+    crash_looping_channels: int
     oldest_unread_age: int
     is_incomplete: bool
-    def __init__(self, topic: _Optional[str] = ..., channels: _Optional[int] = ..., unread_channels: _Optional[int] = ..., unread_bytes: _Optional[int] = ..., suspended_channels: _Optional[int] = ..., parked_channels: _Optional[int] = ..., oldest_unread_age: _Optional[int] = ..., is_incomplete: bool = ...) -> None: ...
+    def __init__(self, topic: _Optional[str] = ..., channels: _Optional[int] = ..., unread_channels: _Optional[int] = ..., unread_bytes: _Optional[int] = ..., suspended_channels: _Optional[int] = ..., parked_channels: _Optional[int] = ..., crash_looping_channels: _Optional[int] = ..., oldest_unread_age: _Optional[int] = ..., is_incomplete: bool = ...) -> None: ...
 
 class Timings(_message.Message):
     __slots__ = ("acknowledgment", "live_delivery", "backlog_delivery", "sync")

@@ -161,7 +161,6 @@ impl Session {
     pub fn start(&mut self, channel: impl AsRef<[u8]>, token: u64, kind: Option<call::Kind>) -> u64 {
         self.last_number += 1;
         self.socket.request(request::Kind::Call(Call {
-            shared_loan: 0,
             on_behalf_of: Default::default(),
             lease_condition: None,
             skip_generation: None,

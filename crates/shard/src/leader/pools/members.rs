@@ -7,10 +7,7 @@
 use std::collections::BTreeSet;
 
 use runnel_model::ids::{ConnectionId, Map};
-use runnel_model::time::Instant;
 use runnel_proto::wire::PoolSize;
-
-use super::waiting::Isolation;
 
 /// The most offers that one member can have unanswered in one shard.
 const MAX_OFFERS: u32 = 8;
@@ -31,11 +28,7 @@ struct Member {
     unanswered: u32,
     /// Its last join said that it has no room. It gets an offer all the same, so that it says when it has some.
     is_busy: bool,
-    /// For each kind of [`Isolation`]: it has declined such a channel to keep loans apart, and is offered no other until then.
-    declines_until: [Instant; Isolation::ALL.len()],
     keeps_alive: bool,
-    /// As its latest `Pass` said.
-    has_last_attempt: bool,
     /// How many of the whole pool's members it stands for.
     weight: u32,
     /// Its place in the rotation: a random 32-bit number at first, and then a count above all of those.
@@ -85,22 +78,6 @@ impl Members {
     /// The members that have room for an offer. The first is the one whose turn it is.
     pub fn in_turn(&self) -> impl Iterator<Item = MemberId> + '_ {
         self.with_room.iter().map(|rank| rank.id)
-    }
-
-    pub fn takes(&self, id: MemberId, kind: Isolation, now: Instant) -> bool {
-        self.all[&id].declines_until[kind as usize] <= now
-    }
-
-    pub fn declines(&mut self, id: MemberId, kind: Isolation, until: Instant) {
-        self.change(id, |member| member.declines_until[kind as usize] = until);
-    }
-
-    pub fn set_last_attempt(&mut self, id: MemberId, has_one: bool) {
-        self.all.entry(id).and_modify(|member| member.has_last_attempt = has_one);
-    }
-
-    pub fn can_drain(&self, id: MemberId) -> bool {
-        !self.all[&id].has_last_attempt
     }
 
     pub fn keeps_alive(&self, id: MemberId) -> bool {

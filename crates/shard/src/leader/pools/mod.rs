@@ -6,7 +6,6 @@
 //! What must not happen is that a channel is forgotten: each is either in its pools' [`Waiting`], or
 //! will be met by a sweep of the index's unread channels.
 
-mod drainer;
 mod members;
 mod waiting;
 
@@ -23,16 +22,14 @@ use runnel_proto::{Code, Error, Token};
 
 use super::context::LeaderContext;
 use super::holders::Holders;
-use super::holds::is_last_attempt;
 use super::query::{JoinCall, Scope};
 use super::stragglers::Job;
 use super::sweep::Sweep;
 use super::timer_queue::Timer;
 use crate::state::{SlotId, Subject};
 use crate::timer::Due;
-use drainer::Drainer;
 use members::{MemberId, Members};
-use waiting::{Age, Candidate, Isolation, Now, Waiting};
+use waiting::{Age, Candidate, Now, Waiting};
 
 /// Each change of a channel is held against every pool of its shard.
 const MAX_POOLS: usize = 256;
@@ -65,7 +62,6 @@ struct Pool {
     /// The subject of its first member.
     founder: SubjectId,
     members: Members,
-    drainer: Drainer,
     waiting: Waiting,
     /// The offers of the last [`OFFER_TIMEOUT`].
     offers: VecDeque<Offered>,
@@ -123,10 +119,10 @@ impl Pools {
         self.with_members().next().is_some()
     }
 
-    /// Adds this shard's pools to the census of their topics.
-    pub fn add_to(&self, census: &mut BTreeMap<TopicId, PoolCensus>) {
+    /// Adds this shard's pools to the census of their groups.
+    pub fn add_to(&self, census: &mut BTreeMap<(TopicId, GroupId), PoolCensus>) {
         for pool in self.with_members() {
-            let sum = census.entry(pool.scope.topic).or_default();
+            let sum = census.entry((pool.scope.topic, pool.scope.group)).or_default();
             sum.members = sum.members.max(pool.members.ids().count() as u64);
             sum.queued_channels += pool.waiting.ready_count() as u64;
         }
@@ -284,7 +280,6 @@ impl Pools {
                 scope: scope.clone(),
                 founder,
                 members: Members::default(),
-                drainer: Drainer::default(),
                 waiting: Waiting::new(cx.view.config.pool_channels),
                 offers: VecDeque::new(),
                 sweep: None,
@@ -308,13 +303,8 @@ impl Pools {
     pub fn pass(&mut self, connection: ConnectionId, pass: &Pass, holders: Holders, cx: &mut LeaderContext) {
         let id = MemberId { connection, number: pass.member };
         let Some(pool) = self.of(id) else { return };
-        // A member with an isolated loan keeps its room, so it would be offered the same channel again at once.
-        if let Some(declined) = pool.waiting.candidate(&pass.channel).filter(|_| pass.has_isolated) {
-            pool.members.declines(id, declined.isolation, cx.now + OFFER_TIMEOUT);
-        }
         cx.local.counters.offers_withdrawn += u64::from(pool.waiting.withdraw(&pass.channel, pass.offer));
-        pool.members.answered(id, !pass.has_isolated);
-        pool.members.set_last_attempt(id, pass.has_last_attempt);
+        pool.members.answered(id, true);
         if pass.leave {
             self.dismiss_member(id);
         }
@@ -423,16 +413,10 @@ impl Pools {
             if pool.waiting.is_sorting && now.instant < pool.began_at + SORTING_TIMEOUT {
                 continue;
             }
-            while pool.members.in_turn().next().is_some() && pool.waiting.has_any(|_| true) {
+            while pool.waiting.ready_count() > 0 {
+                let Some(id) = pool.members.in_turn().next() else { break };
                 pool.waiting.skip_expected(now, |session| holders.expected_until(session, cx));
-                let takes = |id, kind| pool.members.takes(id, kind, now.instant);
-                let has_work = |&id: &MemberId| pool.waiting.has_any(|kind| takes(id, kind));
-                let Some(id) = pool.members.in_turn().find(has_work) else { break };
-                let Some((channel, candidate, ready_at)) =
-                    pool.waiting.offer(*offers + 1, |kind| takes(id, kind))
-                else {
-                    break;
-                };
+                let Some((channel, candidate)) = pool.waiting.offer(*offers + 1) else { break };
                 *offers += 1;
                 pool.first_offer_after
                     .get_or_insert_with(|| pool.sweep.as_ref().map(Sweep::last_name).unwrap_or_default());
@@ -444,21 +428,12 @@ impl Pools {
                     channel: channel.clone(),
                     at: cx.now,
                 });
-                let last_attempt = candidate.isolation == Isolation::LastAttempt;
-                let waited = cx.now.since(ready_at);
-                let client = || cx.local.clients.all.get(&id.connection).and_then(|it| it.client);
                 let offer = Offer {
                     shard: cx.shard.0,
                     member: id.number,
                     channel,
                     token: candidate.token.0,
                     offer: *offers,
-                    isolated: candidate.isolation != Isolation::Ordinary,
-                    last_attempt,
-                    overdue: waited >= candidate.patience,
-                    solitude: if last_attempt { candidate.patience.as_millis() as u32 } else { 0 },
-                    another_drains: last_attempt
-                        && !(pool.members.can_drain(id) && pool.drainer.asks(client(), waited, cx.now)),
                 };
                 cx.local.clients.send(id.connection, event::Kind::Offer(offer));
             }
@@ -573,12 +548,7 @@ fn candidate(
     if slot.is_some_and(|slot| holders.holds.find(&cx.state.table, slot, group).is_some()) {
         return None;
     }
-    let isolation = match cursor.needs_isolation() {
-        false => Isolation::Ordinary,
-        true if is_last_attempt(key.topic, cursor, cx) => Isolation::LastAttempt,
-        true => Isolation::Isolated,
-    };
-    let (patience, age) = (cursor.patience(), Age { since: record.waits_since(cursor), life: record.life });
+    let age = Age { since: record.waits_since(cursor), life: record.life };
     if let Some(lease) = cursor.lease() {
         let open_at = cursor.open_at().max(lease.lapses_at);
         return Some(Candidate {
@@ -586,8 +556,6 @@ fn candidate(
             session: None,
             absent_until: Instant::ZERO,
             open_at,
-            isolation,
-            patience,
             age,
         });
     }
@@ -603,15 +571,7 @@ fn candidate(
         )),
     };
     let session = cursor.is_held_by_session().then_some(cursor.session());
-    Some(Candidate {
-        token: cursor.token(),
-        session,
-        absent_until,
-        open_at: cursor.open_at(),
-        isolation,
-        patience,
-        age,
-    })
+    Some(Candidate { token: cursor.token(), session, absent_until, open_at: cursor.open_at(), age })
 }
 
 fn both_clocks(cx: &mut LeaderContext) -> Now {

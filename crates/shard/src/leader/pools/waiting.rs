@@ -4,28 +4,11 @@
 //! It is bounded. What does not fit is left to the next sweep of the index, and this says when that is due.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
 
 use bytes::Bytes;
 use runnel_model::ids::{LogTime, Map, SessionId};
 use runnel_model::time::Instant;
 use runnel_proto::Token;
-
-/// Isolated channels that do not fit wait this long for a sweep, or sweeps would follow each other without a pause.
-const ISOLATED_SWEEP_MILLIS: LogTime = 1_000;
-
-/// How far a worker keeps a channel's loan apart from its others. Each kind has its own queue, since a member may
-/// have to decline one kind and not another.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Isolation {
-    Ordinary,
-    Isolated,
-    LastAttempt,
-}
-
-impl Isolation {
-    pub const ALL: [Isolation; 3] = [Isolation::Ordinary, Isolation::Isolated, Isolation::LastAttempt];
-}
 
 /// A channel that has unread messages and no holder.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -38,9 +21,6 @@ pub struct Candidate {
     pub absent_until: Instant,
     /// The end of its suspension, back-off or lease.
     pub open_at: LogTime,
-    pub isolation: Isolation,
-    /// It is overdue once it has been ready for this long.
-    pub patience: Duration,
     pub age: Age,
 }
 
@@ -64,10 +44,6 @@ pub struct Now {
 }
 
 impl Candidate {
-    fn queue(&self) -> usize {
-        self.isolation as usize
-    }
-
     /// When to look at it again, unless it can be lent now.
     fn due(&self, now: Now) -> Option<LogTime> {
         let absent = self.absent_until.since(now.instant).as_nanos().div_ceil(1_000_000) as u64;
@@ -79,9 +55,7 @@ impl Candidate {
 struct Place {
     /// [`Age::NEWEST`], unless the channel came while the pool was sorting, or was put back.
     age: Age,
-    /// It counts across all queues.
     number: u64,
-    since: Instant,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -103,8 +77,7 @@ enum Stage {
 
 pub struct Waiting {
     all: Map<Bytes, (Candidate, Stage)>,
-    /// One queue for each kind of [`Isolation`].
-    ready: [BTreeMap<Place, Bytes>; Isolation::ALL.len()],
+    ready: BTreeMap<Place, Bytes>,
     later: BTreeSet<(LogTime, Bytes)>,
     places: u64,
     limit: usize,
@@ -127,7 +100,7 @@ impl Waiting {
 
     /// How many of the channels in memory could be lent now.
     pub fn ready_count(&self) -> usize {
-        self.ready.iter().map(BTreeMap::len).sum()
+        self.ready.len()
     }
 
     /// How many channels a sweep may bring at a time, if it may go on or, with `anew`, begin.
@@ -135,8 +108,7 @@ impl Waiting {
     /// A sweep keeps the queue fuller than news may, so under a lasting backlog every channel has to
     /// wait for the sweep to come round, and busy ones can't crowd out the rest.
     pub fn room_for_sweep(&self, anew: bool) -> Option<usize> {
-        (self.ready[Isolation::Ordinary as usize].len() < self.limit * if anew { 2 } else { 3 } / 4)
-            .then_some(self.limit / 4)
+        (self.ready.len() < self.limit * if anew { 2 } else { 3 } / 4).then_some(self.limit / 4)
     }
 
     /// Takes the latest on a channel. One that a sweep has found is kept however long the queue is.
@@ -146,13 +118,7 @@ impl Waiting {
         if let Some((known, stage)) = self.all.get_mut(name) {
             if known.token == candidate.token {
                 candidate.absent_until = candidate.absent_until.min(known.absent_until);
-                if let Stage::Ready(place) = *stage
-                    && let Some(name) = self.ready[known.queue()].remove(&place)
-                {
-                    self.ready[candidate.queue()].insert(place, name);
-                }
-                (known.isolation, known.patience, known.age) =
-                    (candidate.isolation, candidate.patience, candidate.age);
+                known.age = candidate.age;
                 if !matches!(stage, Stage::Later { .. }) && candidate.due(now).is_none()
                     || *known == candidate
                 {
@@ -185,14 +151,10 @@ impl Waiting {
                 self.all.remove(&name);
                 self.leave_to_sweep(due);
             }
-        } else if candidate.isolation != Isolation::Ordinary
-            && self.ready[candidate.queue()].len() >= room.min(self.limit)
-        {
-            self.leave_to_sweep(now.time + ISOLATED_SWEEP_MILLIS);
-        } else if self.ready[candidate.queue()].len() < room {
+        } else if self.ready.len() < room {
             self.places += 1;
-            let place = Place { age, number: self.places, since: now.instant };
-            self.ready[candidate.queue()].insert(place, name.clone());
+            let place = Place { age, number: self.places };
+            self.ready.insert(place, name.clone());
             self.all.insert(name, (candidate, Stage::Ready(place)));
         } else {
             self.leave_to_sweep(now.time);
@@ -206,7 +168,7 @@ impl Waiting {
     pub fn remove(&mut self, name: &[u8]) {
         match self.all.remove_entry(name) {
             Some((name, (_, Stage::Later { due, .. }))) => drop(self.later.remove(&(due, name))),
-            Some((_, (candidate, Stage::Ready(place)))) => drop(self.ready[candidate.queue()].remove(&place)),
+            Some((_, (_, Stage::Ready(place)))) => drop(self.ready.remove(&place)),
             _ => {}
         }
     }
@@ -225,16 +187,14 @@ impl Waiting {
 
     /// Takes channels off the heads of the queues while their holders are expected back, and keeps them for later.
     pub fn skip_expected(&mut self, now: Now, expected_until: impl Fn(SessionId) -> Instant) {
-        for queue in 0..self.ready.len() {
-            while let Some((_, name)) = self.ready[queue].first_key_value()
-                && let candidate = self.all[name].0
-                && let Some(absent_until) = candidate.session.map(&expected_until)
-                && absent_until > now.instant
-            {
-                let name = name.clone();
-                self.remove(&name);
-                self.insert(name, Candidate { absent_until, ..candidate }, now, self.limit);
-            }
+        while let Some((_, name)) = self.ready.first_key_value()
+            && let candidate = self.all[name].0
+            && let Some(absent_until) = candidate.session.map(&expected_until)
+            && absent_until > now.instant
+        {
+            let name = name.clone();
+            self.remove(&name);
+            self.insert(name, Candidate { absent_until, ..candidate }, now, self.limit);
         }
     }
 
@@ -242,35 +202,22 @@ impl Waiting {
         self.all.get(name).map(|&(candidate, _)| candidate)
     }
 
-    /// Whether a channel of a kind that `takes` accepts is ready.
-    pub fn has_any(&self, takes: impl Fn(Isolation) -> bool) -> bool {
-        Isolation::ALL.into_iter().any(|kind| !self.ready[kind as usize].is_empty() && takes(kind))
-    }
-
-    /// The channel that has waited longest of the kinds that `takes` accepts, what is known of it, and since when it is ready.
-    pub fn offer(
-        &mut self,
-        offer: u64,
-        takes: impl Fn(Isolation) -> bool,
-    ) -> Option<(Bytes, Candidate, Instant)> {
-        let queues = self.ready.iter_mut().zip(Isolation::ALL).filter(|&(_, kind)| takes(kind));
-        let (place, name) = queues
-            .filter_map(|(queue, _)| queue.first_entry())
-            .min_by_key(|head| *head.key())?
-            .remove_entry();
+    /// The channel that has waited longest, and what is known of it.
+    pub fn offer(&mut self, offer: u64) -> Option<(Bytes, Candidate)> {
+        let (place, name) = self.ready.pop_first()?;
         let (candidate, stage) = self.all.get_mut(&name).expect("it is listed");
         *stage = Stage::Offered { place, offer };
-        Some((name, *candidate, place.since))
+        Some((name, *candidate))
     }
 
     /// Puts a channel back where it was, unless something has happened to it since that offer. Says whether it did.
     pub fn withdraw(&mut self, name: &[u8], withdrawn: u64) -> bool {
-        if let Some((name, (candidate, stage))) = self.all.get_key_value_mut(name)
+        if let Some((name, (_, stage))) = self.all.get_key_value_mut(name)
             && let Stage::Offered { place, offer } = *stage
             && offer == withdrawn
         {
             *stage = Stage::Ready(place);
-            self.ready[candidate.queue()].insert(place, name.clone());
+            self.ready.insert(place, name.clone());
             return true;
         }
         false
@@ -294,8 +241,6 @@ mod tests {
         session: None,
         absent_until: Instant::ZERO,
         open_at: 0,
-        isolation: Isolation::Ordinary,
-        patience: Duration::ZERO,
         age: Age::NEWEST,
     };
 
@@ -304,27 +249,16 @@ mod tests {
     }
 
     fn drain(waiting: &mut Waiting) -> Vec<u8> {
-        std::iter::from_fn(|| waiting.offer(0, |_| true)).map(|(name, ..)| name[0]).collect()
+        std::iter::from_fn(|| waiting.offer(0)).map(|(name, ..)| name[0]).collect()
     }
 
     #[test]
     fn a_channel_keeps_its_place_through_further_sends_and_a_declined_offer() {
         let mut waiting = Waiting::new(8);
         [1, 2, 3, 1].into_iter().for_each(|name| waiting.set(&[name], Some(FREE), at(0), false));
-        waiting.offer(7, |_| true);
+        waiting.offer(7);
         waiting.withdraw(&[1], 7);
         assert_eq!(drain(&mut waiting), [1, 2, 3]);
-    }
-
-    #[test]
-    fn isolated_channels_keep_no_other_from_an_offer_or_from_a_sweep() {
-        let (mut waiting, isolated) = (Waiting::new(4), Candidate { isolation: Isolation::Isolated, ..FREE });
-        (1..=9).for_each(|name| waiting.set(&[name], Some(isolated), at(0), true));
-        assert!(waiting.room_for_sweep(true).is_some());
-        waiting.set(&[10], Some(FREE), at(0), false);
-        let is_ordinary = |isolation| isolation == Isolation::Ordinary;
-        assert_eq!(waiting.offer(1, is_ordinary).map(|(name, ..)| name[0]), Some(10));
-        assert_eq!((waiting.offer(2, is_ordinary), drain(&mut waiting)), (None, vec![1, 2, 3, 4]));
     }
 
     #[test]
@@ -358,7 +292,7 @@ mod tests {
         let mut waiting = Waiting::new(8);
         (1..=8).for_each(|name| waiting.set(&[name], Some(Candidate { open_at: 5, ..FREE }), at(0), false));
         waiting.wake(at(5));
-        waiting.offer(1, |_| true);
+        waiting.offer(1);
         assert!(waiting.room_for_sweep(true).is_some());
     }
 
