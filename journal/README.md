@@ -76,6 +76,8 @@ When you add an entry, add one line for it to the list where it belongs.
 - [1423](1423-frequent-events-by-hand.md) Encoding answers and deliveries by hand gains little, and reusing a send's buffers nothing.
 - [1330](1330-no-node-guesses-a-restore.md) A cluster's identity says whom it replaces, so no node infers a restore. Running alone is a flag.
 - [1340](1340-repairing-messages.md) Messages are repaired one by one, and a tombstone is never final.
+- [3400](3400-a-restore-gives-its-backup.md) A restore gives exactly its backup, less what an erasure has named.
+- [3401](3401-a-restore-names-what-it-replaces.md) A restore names the cluster that it replaces, and is refused where it cannot order the two.
 
 ## Storage
 

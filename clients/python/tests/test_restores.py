@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import asyncio
+import json
 import subprocess
 from collections.abc import Iterator
 from pathlib import Path
@@ -31,9 +32,10 @@ class SingleNode:
     def restore(self) -> None:
         self.kill()
         archive, data = self._folder / "archive", self._folder / "restored"
-        subprocess.run([PROGRAM, "backup", "--to", archive, self._folder / "first"], check=True)
+        backup = subprocess.check_output([PROGRAM, "backup", "--json", "--to", archive, self._folder / "first"])
+        replace = ["--replace", json.loads(backup)["cluster"]]
         subprocess.run(
-            [PROGRAM, "restore", "--replace", "--from", archive, "--data", data, "--address", self.address],
+            [PROGRAM, "restore", *replace, "--from", archive, "--data", data, "--address", self.address],
             check=True,
         )
         self._start(data)

@@ -29,10 +29,11 @@ async function singleNode() {
     address,
     async restore() {
       await kill();
-      await run(PROGRAM, ["backup", "--to", archive, first]);
+      const backup = await run(PROGRAM, ["backup", "--json", "--to", archive, first]);
       await run(PROGRAM, [
         "restore",
         "--replace",
+        (JSON.parse(backup.stdout) as { cluster: string }).cluster,
         "--from",
         archive,
         "--data",

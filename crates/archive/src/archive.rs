@@ -1,11 +1,14 @@
 //! The folder or bucket that holds one cluster's backups, those of the clusters restored from them, and the plans of those restores.
 
 use std::collections::BTreeMap;
+use std::fmt;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::time::UNIX_EPOCH;
 
 use prost::Message;
+use runnel_proto::wire::Cluster;
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::folders::{create_folder, is_ignored};
 use crate::format::{Manifest, ShardManifest};
@@ -39,7 +42,11 @@ pub struct Archive {
 /// The number that orders the backups, whatever the clocks of the machines that took them. `None` for any name but a backup's,
 /// since other programs may keep theirs in the same folder, and a prune removes whatever has a number.
 pub fn backup_number(name: &str) -> Option<u64> {
-    let [number, _, random] = Vec::from_iter(name.split('-'))[..] else { return None };
+    let (number, random) = match Vec::from_iter(name.split('-'))[..] {
+        [number, _, random] => (number, random),
+        [number, _, random, _] if backup_identity(name).is_some() => (number, random),
+        _ => return None,
+    };
     let is_plain = number.bytes().all(|byte| byte.is_ascii_digit())
         && random.len() == 4
         && random.bytes().all(|byte| byte.is_ascii_hexdigit());
@@ -52,6 +59,42 @@ pub fn backup_second(name: &str) -> Option<Range<u64>> {
     [(13, ':'), (11, ':'), (6, '-'), (4, '-')].into_iter().for_each(|(place, mark)| text.insert(place, mark));
     let start = humantime::parse_rfc3339(&text).ok()?.duration_since(UNIX_EPOCH).ok()?.as_millis() as u64;
     Some(start..start + 1_000)
+}
+
+/// Short hashes of a cluster's id and epoch. They end a backup's name, which outlasts its manifest.
+#[derive(Clone, Copy, PartialEq)]
+pub struct IdentityTag {
+    id: u64,
+    epoch: u64,
+}
+
+impl IdentityTag {
+    pub fn of(cluster: &Cluster) -> IdentityTag {
+        IdentityTag { id: short_hash(cluster.id), epoch: short_hash(cluster.epoch) }
+    }
+
+    /// Whether a restore or a salvage has put this cluster in the place of the tag's.
+    pub fn is_replaced_by(self, cluster: &Cluster) -> bool {
+        let has = |numbers: &[u64], hash: u64| numbers.iter().any(|&number| short_hash(number) == hash);
+        has(&cluster.replaced_ids, self.id)
+            || has(&[cluster.id], self.id) && has(&cluster.replaced_epochs, self.epoch)
+    }
+}
+
+impl fmt::Display for IdentityTag {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        write!(formatter, "{:06x}{:06x}", self.id, self.epoch)
+    }
+}
+
+fn short_hash(number: u64) -> u64 {
+    xxh3_64(&number.to_le_bytes()) >> 40
+}
+
+/// Whose backup this is. The names of formats 6 and 7 do not say.
+pub fn backup_identity(name: &str) -> Option<IdentityTag> {
+    let text = name.split('-').nth(3).filter(|it| it.len() == 12)?;
+    u64::from_str_radix(text, 16).ok().map(|both| IdentityTag { id: both >> 24, epoch: both & 0xff_ffff })
 }
 
 pub fn backup_folder(name: &str) -> String {

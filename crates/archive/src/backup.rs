@@ -62,8 +62,7 @@ fn write(sources: &[Source], archive: &Archive, options: BackupOptions, now: u64
         };
         let Some((best, others)) = gathered.copies(shard).split_first() else { return Ok(missing) };
         let written = write_shard(&draft, missing, &best.reader.summary, &mut StoppedShard { best, others })?;
-        let (may_be_behind, committed) = (gathered.may_be_behind(shard), gathered.committed(shard));
-        Ok(ShardManifest { may_be_behind, committed, ..written })
+        Ok(ShardManifest { may_be_behind: gathered.may_be_behind(shard), ..written })
     });
     let manifest = Manifest {
         taken_at: now,

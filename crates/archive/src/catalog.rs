@@ -6,7 +6,7 @@ use rayon::prelude::*;
 
 use crate::archive::{backup_number, backup_of, damage_mark, manifest_file};
 use crate::format::Manifest;
-use crate::{Archive, Error, READING_THREADS, lineage, with_threads};
+use crate::{Archive, Error, READING_THREADS, ordering, with_threads};
 
 /// What is known of a finished backup without reading its messages.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -21,8 +21,7 @@ pub enum State {
     Damaged,
     /// The system has refused to read its manifest, which may pass.
     Unreadable,
-    /// A restore needs another backup to tell what has been deleted since, and that one can't. Only
-    /// [`list`](crate::list) finds this out.
+    /// An erasure covers it whose names are unknown. Only [`list`](crate::list) finds this out.
     Blocked,
 }
 
@@ -96,7 +95,7 @@ impl Catalog {
                 }
                 listed => listed?,
             };
-            match listed.outline.as_ref().map(|it| lineage::why_outdated(it, &backups, &plans)) {
+            match listed.outline.as_ref().map(|it| ordering::why_outdated(it, &backups, &plans)) {
                 Some(Some(_)) => listed.state = State::Outdated,
                 Some(None) => failure = None,
                 None => {}

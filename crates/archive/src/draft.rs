@@ -8,12 +8,11 @@ use std::time::{Duration, UNIX_EPOCH};
 use parking_lot::Mutex;
 use runnel_proto::wire::Cluster;
 
-use crate::archive::{backup_folder, backup_number, backup_of, manifest_file};
-use crate::catalog::{Catalog, Listed};
+use crate::archive::{IdentityTag, backup_folder, backup_number, backup_of, manifest_file};
+use crate::catalog::Catalog;
 use crate::cold::PackCopies;
-use crate::format::{Manifest, Plan, ShardManifest};
-use crate::lineage::{self, Kinship, Parent};
-use crate::sharing::Base;
+use crate::format::{Manifest, ShardManifest};
+use crate::ordering::{why_older, why_refused};
 use crate::{Archive, Error};
 
 /// How a backup is taken, from whatever source.
@@ -44,16 +43,12 @@ pub struct Draft<'a> {
     pub cold_packs: PackCopies,
     name: String,
     options: BackupOptions,
-    cluster: Cluster,
-    /// The archive's backups when this one began, each with its lineage.
-    earlier: Vec<Listed>,
-    plans: Vec<Plan>,
-    /// The manifests that have been read of those, by name.
-    manifests: Mutex<BTreeMap<String, Manifest>>,
+    /// The backup that this one builds on. It is empty if there is none.
+    last: Manifest,
     /// The last backup's files that are still mostly in use. What lies in others is copied afresh, so that pruning can remove them.
     shareable_files: BTreeSet<String>,
     /// The shards that are durable, oldest first. They may be of a cut that was lost since.
-    finished: Mutex<Vec<(ShardManifest, Kinship)>>,
+    finished: Mutex<Vec<ShardManifest>>,
     files: AtomicU32,
     written_bytes: AtomicU64,
     may_have_manifest: bool,
@@ -67,17 +62,15 @@ impl<'a> Draft<'a> {
         options: BackupOptions,
         now: u64,
     ) -> Result<Draft<'a>, Error> {
-        let (catalog, plans) = (Catalog::read(archive)?, archive.plans()?.intact);
-        refuse_outdated(
+        let catalog = Catalog::read(archive)?;
+        refuse(
             archive,
-            &Manifest { cluster: cluster.clone(), ..Manifest::default() },
-            &catalog,
-            &plans,
+            why_older(&Manifest { cluster: cluster.clone(), ..Manifest::default() }, &catalog.backups),
         )?;
-        // A backup without a lineage has shared by position alone, so it may have messages that the cluster has not.
+        // Format 6 has shared by position alone, so it may have messages that the cluster has not.
         let is_base = |last: &Manifest| {
             !options.is_full
-                && last.has_lineage()
+                && !last.is_of_format_6()
                 && (last.cluster.id, last.cluster.epoch) == (cluster.id, cluster.epoch)
         };
         let last = catalog.newest().filter(|last| last.outline.as_ref().is_some_and(is_base));
@@ -93,15 +86,13 @@ impl<'a> Draft<'a> {
             )?,
             // Two commands that begin together must not write to one folder.
             name: format!(
-                "{number:06}-{}-{:04x}",
+                "{number:06}-{}-{:04x}-{}",
                 time.to_string().replace(['-', ':'], ""),
-                rand::random::<u16>()
+                rand::random::<u16>(),
+                IdentityTag::of(cluster)
             ),
             options,
-            cluster: cluster.clone(),
-            earlier: lineage::traced(&catalog.backups, &plans),
-            plans,
-            manifests: Mutex::default(),
+            last,
             shareable_files,
             finished: Mutex::default(),
             files: AtomicU32::new(0),
@@ -110,29 +101,12 @@ impl<'a> Draft<'a> {
         })
     }
 
-    /// The newest copy in the archive of the shard with these hashes.
-    pub fn base_for(&self, hashes: &Range<u64>) -> Result<Base, Error> {
-        let base = |shard: &ShardManifest, is_of_same_cluster, kinship| Base {
-            // A tombstone may have been repaired since.
-            may_share: shard.damaged_messages == 0,
-            shard: shard.clone(),
-            is_of_same_cluster,
-            kinship,
-        };
-        if let Some((own, kinship)) = self.finished.lock().iter().rfind(|(it, _)| it.overlaps(hashes)) {
-            return Ok(base(own, true, Some(*kinship)));
-        }
-        let Some(parent) = Parent::find(&self.cluster, hashes, &self.earlier, &self.plans) else {
-            return Ok(Base::default());
-        };
-        let mut manifests = self.manifests.lock();
-        if !manifests.contains_key(parent.name) {
-            // It need not be the newest backup, so a prune may have removed it meanwhile.
-            let manifest = self.unless_unreadable(self.archive.manifest(parent.name))?;
-            manifests.insert(parent.name.into(), manifest.unwrap_or_default());
-        }
-        let shard = manifests[parent.name].shards.iter().find(|it| it.shard == parent.shard.shard);
-        Ok(shard.map(|it| base(it, parent.backup.cluster.id == self.cluster.id, None)).unwrap_or_default())
+    /// The copy whose extents the shard with these hashes may share. It is empty if there is none.
+    pub fn base_for(&self, hashes: &Range<u64>) -> ShardManifest {
+        let finished = self.finished.lock();
+        let base = finished.iter().rfind(|it| it.overlaps(hashes)).or_else(|| self.last.copy_of(hashes));
+        // A tombstone may have been repaired since.
+        base.filter(|it| it.damaged_messages == 0).cloned().unwrap_or_default()
     }
 
     pub fn may_share(&self, file: &str) -> bool {
@@ -166,14 +140,14 @@ impl<'a> Draft<'a> {
     }
 
     /// Notes a shard whose files are durable.
-    pub fn shard_finished(&self, shard: ShardManifest, kinship: Kinship) {
-        self.finished.lock().push((shard, kinship));
+    pub fn shard_finished(&self, shard: ShardManifest) {
+        self.finished.lock().push(shard);
     }
 
     /// Writes the manifest, once every shard is finished.
     pub fn finish(mut self, mut manifest: Manifest) -> Result<Taken, Error> {
         let (objects, catalog) = (&self.archive.objects, Catalog::read(self.archive)?);
-        refuse_outdated(self.archive, &manifest, &catalog, &self.plans)?;
+        refuse(self.archive, why_refused(&manifest, &catalog.backups, &self.archive.plans()?.intact))?;
         // A prune would take this backup for an abandoned one.
         if let Some(later) =
             catalog.backups.last().filter(|it| backup_number(&it.name) > backup_number(&self.name))
@@ -195,14 +169,9 @@ impl<'a> Draft<'a> {
         }
         objects.remove(sizes.into_keys().filter(|file| backup_of(file) == self.name).collect())?;
 
-        let kinships =
-            BTreeMap::from_iter(self.finished.get_mut().iter().map(|(it, kinship)| (it.shard, *kinship)));
-        lineage::trace(
-            &mut manifest,
-            (&self.earlier, &self.plans),
-            |it| kinships.get(&it.shard).copied().unwrap_or_default(),
-            rand::random,
-        );
+        for shard in &mut manifest.shards {
+            shard.branch = 1;
+        }
         manifest.follows_erasure = self.options.follows_erasure;
         // An upload that has failed may still take effect, and the manifest must then find its files.
         self.may_have_manifest = true;
@@ -224,18 +193,11 @@ impl Drop for Draft<'_> {
     }
 }
 
-/// Restores and prunes go by the backups' numbers, so a higher one must never have an older state.
-fn refuse_outdated(
-    archive: &Archive,
-    backup: &Manifest,
-    catalog: &Catalog,
-    plans: &[Plan],
-) -> Result<(), Error> {
-    lineage::why_outdated(backup, &catalog.backups, plans).map_or(Ok(()), |why| {
+fn refuse(archive: &Archive, why: Option<String>) -> Result<(), Error> {
+    why.map_or(Ok(()), |why| {
+        let archive = archive.path().display();
         Err(Error::Refused(format!(
-            "{why}. This backup would pass for the newest in {}, so give it a folder of its own. Before you restore it in the \
-             place of a cluster that was restored from this archive, copy this archive's `plans` there",
-            archive.path().display()
+            "{why}. This backup would pass for the newest in {archive}, so give it a folder of its own"
         )))
     })
 }

@@ -6,6 +6,8 @@
 //! backups/NAME/SHARD-N.pack      blobs, each of an extent: consecutive messages of one life, with no channel's name
 //! backups/NAME/PACK.cold         a copy of a pack of cold history, whose extents are named by the records
 //! backups/NAME/damaged           empty: the last `verify` has found damage
+//! erasures/NAME                  a sealed Erasure, for which that backup was taken
+//! salvages/ID-EPOCH-N            a sealed Salvage of the cluster with that identity. The highest N is the latest
 //! plans/ID                       a sealed Plan
 //! plans/ID.CLAIM.node-N          empty: that plan has restored that node, in the folder with this random number if it has one
 //!
@@ -26,7 +28,6 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use prost::Message;
-use runnel_engine::offline::Committed;
 use runnel_model::channel::Key;
 use runnel_model::ids::TopicId;
 use runnel_model::summary::Summary;
@@ -51,7 +52,7 @@ pub struct Manifest {
     /// The sources may lack the last changes of topics, because too few of them have the control group.
     #[prost(bool, tag = "4")]
     pub topics_may_be_behind: bool,
-    /// It was taken for an operator's erasure, so nothing brings back a channel of an earlier backup that this one lacks.
+    /// It was taken for an operator's erasure, so the earlier backups are not restored without its [`Erasure`].
     #[prost(bool, tag = "5")]
     pub follows_erasure: bool,
     /// It was taken from a running cluster, whose state is the present one whatever earlier backups have.
@@ -107,19 +108,12 @@ pub struct ShardManifest {
     /// The time of its last entry.
     #[prost(uint64, tag = "14")]
     pub time: u64,
-    /// The random name of its branch, which `lineage.rs` explains. It is 0 in format 6.
+    /// It is 0 in format 6, and in no later one. Format 7 has also used the tags 16 and 19.
     #[prost(fixed64, tag = "15")]
     pub branch: u64,
-    /// The earlier branches of its history, oldest first.
-    #[prost(message, repeated, tag = "16")]
-    pub forks: Vec<Fork>,
     /// A second copy of each block, since one bad byte would otherwise cost all of its channels. Format 6 has none.
     #[prost(message, repeated, tag = "17")]
     pub spare_blocks: Vec<Spare>,
-    /// In a backup of folders, the last state that was certainly committed. Their nodes may go on without any later entries.
-    /// If the folders show that none of those was acknowledged, it has the time of the last, since they were no use of a channel.
-    #[prost(message, optional, tag = "19")]
-    pub committed: Option<Committed>,
 }
 
 /// A block and its second copy.
@@ -131,20 +125,6 @@ pub struct Spare {
     /// The copy.
     #[prost(message, required, tag = "2")]
     pub copy: Blob,
-}
-
-/// How much of a branch is part of a shard's history.
-#[derive(Clone, Copy, PartialEq, Message)]
-pub struct Fork {
-    /// See [`ShardManifest::branch`].
-    #[prost(fixed64, tag = "1")]
-    pub branch: u64,
-    /// The shard has lost none of that branch's channels up to this life.
-    #[prost(uint64, tag = "2")]
-    pub last_life: u64,
-    /// It has all that happened to them up to this time of the log.
-    #[prost(uint64, tag = "3")]
-    pub time: u64,
 }
 
 /// A file of blobs, as one shard of one backup uses it.
@@ -224,12 +204,9 @@ pub struct Channel {
     /// The messages that it holds, in order.
     #[prost(message, repeated, tag = "4")]
     pub extents: Vec<Extent>,
-    /// Its present life, or 0 if the name is only held or suspended.
+    /// Its present life, or 0 if the name is only held or suspended. Format 7 has also used the tag 6.
     #[prost(uint64, tag = "5")]
     pub life: u64,
-    /// A time of the log by which it had got its longest suspension, if an earlier backup shows that.
-    #[prost(uint64, optional, tag = "6")]
-    pub suspended_by: Option<u64>,
 }
 
 /// Up to about 1 MiB of consecutive messages.
@@ -261,7 +238,7 @@ pub struct Plan {
     /// Only the channels whose names start so are restored.
     #[prost(string, tag = "4")]
     pub prefix: String,
-    /// Later backups. A channel that had gone by one of them is not restored.
+    /// Formats 6 and 7 left out the channels that these backups lack. Such a plan is refused.
     #[prost(string, repeated, tag = "5")]
     pub later_backups: Vec<String>,
     /// A message whose extent is damaged is restored as a tombstone.
@@ -273,6 +250,74 @@ pub struct Plan {
     /// The archive in which it was made. Format 6 does not say.
     #[prost(message, optional, tag = "8")]
     pub home: Option<Home>,
+    /// The ids of the erasures whose channels every node leaves out, oldest first.
+    #[prost(fixed64, repeated, tag = "9")]
+    pub erasures: Vec<u64>,
+    /// The backups of the erasures whose names were unknown, and whose channels the operator has let return.
+    #[prost(string, repeated, tag = "10")]
+    pub undone_erasures: Vec<String>,
+}
+
+/// What an operator has had erased from some backups.
+#[derive(Clone, PartialEq, Message)]
+pub struct Erasure {
+    /// It is drawn anew whenever the record is written, so that a plan notices.
+    #[prost(fixed64, tag = "1")]
+    pub id: u64,
+    /// The backup that was taken for it. That one has what the cluster had left of these channels.
+    #[prost(string, tag = "2")]
+    pub backup: String,
+    /// The channels.
+    #[prost(message, required, tag = "3")]
+    pub names: Names,
+    /// The backups whose restores leave them out. They are listed, since a number is used again if the newest backups are lost.
+    #[prost(string, repeated, tag = "4")]
+    pub covered_backups: Vec<String>,
+}
+
+/// Some channels, as an operator has named them.
+#[derive(Clone, PartialEq, Message)]
+pub struct Names {
+    /// Those whose names start so.
+    #[prost(string, repeated, tag = "1")]
+    pub prefixes: Vec<String>,
+    /// Those with these names, and all below `NAME/`.
+    #[prost(string, repeated, tag = "2")]
+    pub channels: Vec<String>,
+    /// Only in these topics, or in all if there are none. Without prefixes and channels, these topics are named whole.
+    #[prost(string, repeated, tag = "3")]
+    pub topics: Vec<String>,
+}
+
+/// A salvage, whose numbers a later restore must exceed.
+#[derive(Clone, PartialEq, Message)]
+pub struct Salvage {
+    /// The cluster's id.
+    #[prost(fixed64, tag = "1")]
+    pub cluster_id: u64,
+    /// The epoch that the salvage ends.
+    #[prost(fixed64, tag = "2")]
+    pub epoch: u64,
+    /// The cluster's version when this was written.
+    #[prost(uint64, tag = "3")]
+    pub version: u64,
+    /// This was written after the salvage, and not before it.
+    #[prost(bool, tag = "4")]
+    pub is_finished: bool,
+}
+
+impl Names {
+    /// Whether they include the channel with this topic and name.
+    pub fn include(&self, topic: &str, name: &[u8]) -> bool {
+        let is_below =
+            |channel: &String| matches!(name.strip_prefix(channel.as_bytes()), Some([] | [b'/', ..]));
+        let is_named = self.prefixes.iter().any(|it| name.starts_with(it.as_bytes()))
+            || self.channels.iter().any(is_below);
+        match self.topics.iter().any(|it| it == topic) {
+            true => is_named || self.prefixes.is_empty() && self.channels.is_empty(),
+            false => is_named && self.topics.is_empty(),
+        }
+    }
 }
 
 /// What tells an archive from its copies.
@@ -323,9 +368,14 @@ impl Manifest {
         self.shards.iter().all(is_whole) && !self.topics_may_be_behind && !self.is_of_several_moments
     }
 
-    /// Whether its shards have their branches, which those of format 6 lack.
-    pub fn has_lineage(&self) -> bool {
-        self.shards.iter().all(|shard| shard.branch != 0)
+    /// Whether format 6 has written it.
+    pub fn is_of_format_6(&self) -> bool {
+        self.shards.iter().any(|shard| shard.branch == 0)
+    }
+
+    /// Its copy of the shard with these hashes, or of the one from which that was split off.
+    pub(crate) fn copy_of(&self, hashes: &Range<u64>) -> Option<&ShardManifest> {
+        self.shards.iter().find(|it| it.overlaps(hashes) && !it.blocks.is_empty())
     }
 }
 
@@ -377,6 +427,22 @@ impl Plan {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn names_include_only_what_they_name() {
+        let included = |prefixes: &[&str], channels: &[&str], topics: &[&str]| {
+            let [prefixes, channels, topics] =
+                [prefixes, channels, topics].map(|words| words.iter().map(|it| it.to_string()).collect());
+            let names = Names { prefixes, channels, topics };
+            [("a", "ada"), ("a", "ada/1"), ("a", "adam"), ("b", "ada")]
+                .map(|(topic, name)| names.include(topic, name.as_bytes()))
+        };
+        assert_eq!(included(&[], &[], &[]), [false; 4]);
+        assert_eq!(included(&["ada/"], &[], &[]), [false, true, false, false]);
+        assert_eq!(included(&[], &["ada"], &[]), [true, true, false, true]);
+        assert_eq!(included(&[], &["ada"], &["b"]), [false, false, false, true]);
+        assert_eq!(included(&[], &[], &["a"]), [true, true, true, false]);
+    }
 
     #[test]
     fn a_file_that_two_shards_use_counts_for_no_more_than_its_size() {

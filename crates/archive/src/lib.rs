@@ -8,6 +8,7 @@
 //!   answers the [queries](runnel_model::backup).
 //! - [`Catalog`], [`verify`] and [`prune`]: what each backup is worth, and upkeep.
 //! - [`plan`] and [`restore`]: a backup to the data folders of a new cluster.
+//! - [`record_erasure`]: the channels that restores of earlier backups leave out.
 //! - [`compare_folders`]: whether the replicas in stopped data folders are equal.
 //! - [`run_cold`] and [`prune_bucket`]: the bucket of [cold history](runnel_model::cold), whose packs are like a backup's.
 //!
@@ -20,12 +21,13 @@ mod cold;
 mod comparison;
 mod cut;
 mod draft;
+mod erasures;
 mod error;
 mod folders;
 pub mod format;
-mod lineage;
 mod objects;
 mod online;
+mod ordering;
 mod pack;
 mod plans;
 mod prune;
@@ -38,6 +40,7 @@ mod shard_reader;
 mod shard_writer;
 mod sharing;
 mod sources;
+mod succession;
 mod verify;
 
 use std::sync::LazyLock;
@@ -54,6 +57,7 @@ pub use cold::{
 };
 pub use comparison::{ComparedReplica, ComparedShard, DifferingChannel, StoppedDisks, compare_folders};
 pub use draft::{BackupOptions, Taken};
+pub use erasures::record_erasure;
 pub use error::Error;
 pub use online::{Progress, RunningCluster, back_up_cluster};
 pub use pack::{compressor, seal_blob};
@@ -61,7 +65,6 @@ pub use plans::{Plans, RestoreOptions, plan};
 pub use prune::{Pruned, Retention, prune};
 pub use restore::{check_target, restore};
 pub use sealing::ArchiveKey;
-pub use selection::backups_beyond_erasure;
 pub use verify::{Damage, assess, list, verify};
 
 /// How many shards a restore or a check reads at once.

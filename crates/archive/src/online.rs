@@ -102,7 +102,7 @@ pub fn back_up_cluster(
 }
 
 /// Before there can be a manifest, the cluster's date of its last backup rises by a millisecond. That quiets no alert. But the
-/// cluster then knows that it has backups, and folders that are put back can be [told](crate::lineage) by their lower date.
+/// cluster then knows that it has backups.
 fn note(
     manifest: Manifest,
     set_backed_up_at: impl Fn(u64) -> Option<Arc<Cluster>>,

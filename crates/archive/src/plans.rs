@@ -1,7 +1,6 @@
 //! The first step of a restore: a plan fixes the new cluster's id, members and generation, and what it gets of a backup.
 //! It is recorded in the archive, once the cluster has its own copy of any cold history.
 
-use std::collections::BTreeSet;
 use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
 use std::time::{Duration, UNIX_EPOCH};
@@ -13,9 +12,10 @@ use runnel_proto::wire::Member;
 use crate::archive::BACKUPS;
 use crate::catalog::Catalog;
 use crate::cold::restore_packs;
+use crate::erasures::Erasures;
 use crate::format::{Blob, Home, Plan};
-use crate::lineage::without_superseded;
-use crate::selection::{Selection, backups_to_go_by};
+use crate::selection::Selection;
+use crate::succession::Predecessors;
 use crate::{Archive, Error};
 
 const PLANS: &str = "plans";
@@ -23,20 +23,20 @@ const ENDPOINT_VARIABLES: [&str; 3] = ["AWS_ENDPOINT_URL_S3", "AWS_ENDPOINT_URL"
 /// How often a restore looks whether another has withdrawn its claim, and how long it waits in between.
 const CLAIM_POLLS: usize = 50;
 const CLAIM_POLL_GAP: Duration = Duration::from_millis(200);
-/// While a cluster's numbers are ahead of the clocks, each salvage adds a whole generation to them. A plan leaves room for so many.
-const UNSEEN_SALVAGES: u64 = 4;
-/// A generation that follows another at once may begin a little ahead of the clocks.
-const CLOCK_TOLERANCE_MILLIS: u64 = 1_000;
 
 /// What is restored of a backup, and as what.
 #[derive(Clone, Debug, Default)]
 pub struct RestoreOptions {
-    /// See [`Plan::is_copy`].
-    pub is_copy: bool,
-    /// See [`Plan::prefix`]. A part of a cluster must not replace the whole, so this makes a copy too.
+    /// The ids of the clusters in service, whose place the new one takes. Without any it is a [copy](Plan::is_copy).
+    pub replaces: Vec<u64>,
+    /// The operator's word for the highest number of any replaced generation that the archive does not know.
+    pub above: Option<u64>,
+    /// See [`Plan::prefix`]. A part of a cluster must not replace the whole.
     pub prefix: String,
-    /// Also restores the channels that have been deleted since, unless an operator has had them erased.
+    /// Accepts a backup that is not the newest, and with it the channels that have been deleted since.
     pub undelete: bool,
+    /// See [`Plan::undone_erasures`].
+    pub unerase: bool,
     /// The new cluster's bucket, if that is not the old one's.
     pub bucket: Option<String>,
     /// See [`Plan::accepts_loss`].
@@ -57,8 +57,8 @@ pub struct Plans {
 /// Records a plan to restore a backup on `founders`, of which it needs the addresses and zones. `now` is in milliseconds since
 /// the Unix epoch.
 ///
-/// Unless it is a copy, the new cluster replaces every cluster that the archive knows of. So of two restores the later plan
-/// wins, whatever the clocks say.
+/// Unless it is a copy, the new cluster replaces the named clusters and all that the archive knows of. So of two restores the later plan wins,
+/// whatever the clocks say.
 pub fn plan(
     archive: &Archive,
     backup: &str,
@@ -66,45 +66,37 @@ pub fn plan(
     options: RestoreOptions,
     now: u64,
 ) -> Result<Plan, Error> {
-    let (catalog, plans) = (Catalog::read(archive)?, archive.plans()?);
-    let later_backups = backups_to_go_by(&catalog, backup, options.undelete)?;
-    let later_backups = without_superseded(later_backups, &catalog.backups);
+    let catalog = Catalog::read(archive)?;
+    let erased = Erasures::read(archive)?.covering(&catalog, &catalog.since(backup)?[0]);
     let manifest = archive.manifest(backup)?;
-    let (mut replaced, mut highest) = (BTreeSet::from_iter(plans.damaged.iter().map(|(id, _)| *id)), 0);
-    for known in catalog.backups.iter().flat_map(|it| &it.outline) {
-        highest = known.shards.iter().map(|shard| shard.highest_number).fold(highest, u64::max);
-        highest = highest.max(known.cluster.version);
-        replaced.extend(known.cluster.replaced_ids.iter().chain([&known.cluster.id]));
+    if let Some(newest) = catalog.newest().filter(|it| it.name != backup && !options.undelete) {
+        return Err(Error::Refused(format!(
+            "backup {} is newer. A restore of this one brings back the channels that have been deleted since, unless an \
+             erasure has named them. Add --undelete to accept that",
+            newest.name
+        )));
     }
-    for earlier in plans.intact {
-        highest = highest.max(earlier.cluster.version);
-        replaced.extend((!earlier.is_copy).then_some(earlier.cluster.id));
-    }
-    let is_copy = options.is_copy || !options.prefix.is_empty();
-    let is_ahead = |number: u64, time: u64| number / 1_000 > time + CLOCK_TOLERANCE_MILLIS;
-    let mut outlines = catalog.backups.iter().flat_map(|it| &it.outline);
-    if !is_copy && (is_ahead(highest, now) || outlines.any(|it| is_ahead(it.cluster.version, it.taken_at))) {
-        highest += UNSEEN_SALVAGES * offline::GENERATION;
-    }
+    let Predecessors { replaced, highest_number: highest } =
+        Predecessors::find(archive, &catalog, &options, now)?;
     let random_id = || rand::random::<u64>().max(1);
     let founders = founders.into_iter().map(|founder| Member { founding_disk: random_id(), ..founder });
     let mut cluster = offline::refound(&manifest.cluster, random_id(), founders.collect(), highest, now);
     cluster.bucket = options.bucket.unwrap_or(cluster.bucket);
     cluster.backed_up_at = manifest.taken_at.min(now).max(1);
-    if !is_copy {
-        cluster.replace(replaced);
-    }
+    cluster.replace(replaced);
     let plan = Plan {
         backup: backup.into(),
         cluster,
-        is_copy,
+        is_copy: options.replaces.is_empty(),
         prefix: options.prefix,
-        later_backups,
+        later_backups: Vec::new(),
+        erasures: erased.named.iter().map(|it| it.id).collect(),
+        undone_erasures: if options.unerase { erased.unnamed.clone() } else { Vec::new() },
         accepts_loss: options.accepts_loss,
         lost_blocks: options.lost_blocks,
         home: Some(archive.home()?),
     };
-    restore_packs(archive, &Selection::of(archive, &catalog, &plan)?, &plan)?;
+    restore_packs(archive, &Selection::of(archive, &plan, erased)?, &plan)?;
     archive.write_sealed(&plan_file(&plan.name()), &plan).map_err(|error| {
         Error::Refused(format!("the plan can't be recorded in the archive, which must be writable: {error}"))
     })?;
@@ -142,6 +134,12 @@ impl Archive {
             .filter(|it| it.starts_with(&start) && it.ends_with(ending))
             .map(|it| plan_file(it))
             .collect())
+    }
+
+    /// Whether any folder has claimed a node of the plan with this id.
+    pub(crate) fn has_restored_a_node(&self, id: u64) -> Result<bool, Error> {
+        let start = format!("{id:016x}.");
+        Ok(self.objects.children(PLANS)?.iter().any(|it| it.starts_with(&start) && it.contains(".node-")))
     }
 
     /// Whether only other folders than the one with this number have claimed a node.

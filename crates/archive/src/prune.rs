@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use crate::archive::{BACKUPS, backup_folder, backup_number, backup_of, damage_mark, manifest_file};
 use crate::catalog::{Catalog, Listed, State};
-use crate::selection::may_follow_erasure;
+use crate::erasures::{Erasures, may_follow_erasure};
 use crate::verify::verify_listed;
 use crate::{Archive, Error};
 
@@ -62,7 +62,7 @@ pub fn prune(archive: &Archive, retention: Retention, is_dry_run: bool) -> Resul
     let pruned =
         Pruned { backups: removed.iter().map(|it| it.name.clone()).collect(), bytes: unused.values().sum() };
     if !is_dry_run {
-        // One by one, so that no backup outlasts one that says what has been deleted since. For an outdated backup, that may
+        // One by one, so that no backup outlasts the manifest that tells of its erasure. For an outdated backup, that may
         // be an earlier one.
         let (outdated, current): (Vec<_>, Vec<_>) =
             removed.iter().partition(|it| it.state == State::Outdated);
@@ -73,6 +73,7 @@ pub fn prune(archive: &Archive, retention: Retention, is_dry_run: bool) -> Resul
         {
             objects.remove_folder(&backup_folder(name))?;
         }
+        Erasures::read(archive)?.remove_unneeded(archive, kept)?;
         // A copy's plan may have a user's name as its prefix, and no later plan needs it.
         let is_gone = |backup: &str| backup_number(backup) < backup_number(&kept[0].name);
         for plan in archive.plans()?.intact.iter().filter(|plan| plan.is_copy && is_gone(&plan.backup)) {

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::path::Path;
 
-use runnel_engine::offline::{Committed, LogOutline, StoppedNode};
+use runnel_engine::offline::{LogOutline, StoppedNode};
 use runnel_model::ids::ReplicaId;
 use runnel_model::storage::{Checkpoint, Done, Job, Mark};
 use runnel_proto::ShardId;
@@ -56,7 +56,7 @@ impl Replay<'_> {
         &self,
         Opened { store, mut buffer, mut writer, .. }: Opened,
         node: StoppedNode,
-    ) -> Result<Vec<(ShardId, ReplicaId, SpaceReader, Committed)>, Error> {
+    ) -> Result<Vec<(ShardId, ReplicaId, SpaceReader)>, Error> {
         let spaces = node.replicas.iter().map(|replica| replica.space()).collect();
         let mut checkpoint = Checkpoint { spaces, next_space: node.next_space, ..Checkpoint::default() };
         let mut applied = Vec::new();
@@ -73,20 +73,15 @@ impl Replay<'_> {
             let mut done = Vec::new();
             store.run(Job::Load(space, replica.wanted()), &mut done)?;
             let Some(Done::Loaded(_, records)) = done.pop() else { unreachable!("a load gives records") };
-            let (changes, committed) = replica
+            let changes = replica
                 .apply(committed, last, &records, self.now, &mut checkpoint.next_space)
                 .map_err(|_| Error::Unreadable(format!("a record of shard {shard}")))?;
-            applied.extend(
-                changes.iter().map(|it| (it.fork.map_or(shard, |fork| fork.shard), id, it.space, committed)),
-            );
+            applied.extend(changes.iter().map(|it| (it.fork.map_or(shard, |fork| fork.shard), id, it.space)));
             checkpoint.spaces.extend(changes[1..].iter().map(|child| child.space));
             checkpoint.changes.extend(changes);
         }
         store.run(Job::Checkpoint(checkpoint), &mut Vec::new())?;
         let reader = |space| store.read_space(space).expect("it has just had a checkpoint");
-        Ok(applied
-            .into_iter()
-            .map(|(shard, id, space, committed)| (shard, id, reader(space), committed))
-            .collect())
+        Ok(applied.into_iter().map(|(shard, id, space)| (shard, id, reader(space))).collect())
     }
 }

@@ -19,8 +19,8 @@ use runnel_proto::wire::Member;
 use runnel_proto::{NodeId, ShardId};
 use runnel_store::{Folder, Identity, Loader, Opened, Options, Store};
 
-use crate::archive::backup_number;
 use crate::catalog::Catalog;
+use crate::erasures::Erasures;
 use crate::folders::{create_folder, is_ignored, names, sync_folder};
 use crate::format::{Plan, ShardManifest};
 use crate::selection::Selection;
@@ -53,7 +53,9 @@ pub fn check_target(data: &Path) -> Result<(), Error> {
 /// Writes the data folder of the plan's member at `address`.
 pub fn restore(archive: &Archive, plan: &Plan, address: &str, data: &Path) -> Result<(), Error> {
     let (member, catalog) = (find_member(plan, address)?, Catalog::read(archive)?);
-    check_plan(archive, &catalog, plan)?;
+    check_plan(archive, plan)?;
+    let erased = Erasures::read(archive)?.covering(&catalog, &catalog.since(&plan.backup)?[0]);
+    let selection = Selection::of(archive, plan, erased)?;
     check_target(data)?;
     let (node, unfinished) = (NodeId(member.id), data.join(UNFINISHED));
     if archive.is_claimed_by_another(plan, node, read_claim(&unfinished).as_deref())? {
@@ -65,7 +67,7 @@ pub fn restore(archive: &Archive, plan: &Plan, address: &str, data: &Path) -> Re
     remove_parts(data)?;
     remove_parts(&unfinished)?;
     let clean_up = || fs::remove_dir_all(&unfinished).map_err(Error::io(&unfinished));
-    if let Err(error) = build(archive, &catalog, plan, member, &folder, data) {
+    if let Err(error) = build(archive, &selection, plan, member, &folder, data) {
         _ = if read_claim(&unfinished).is_some() { remove_parts(&unfinished) } else { clean_up() };
         return Err(error);
     }
@@ -111,7 +113,7 @@ fn find_member<'a>(plan: &'a Plan, address: &str) -> Result<&'a Member, Error> {
 }
 
 /// Fails if a plan must not be used here, or no longer.
-fn check_plan(archive: &Archive, catalog: &Catalog, plan: &Plan) -> Result<(), Error> {
+fn check_plan(archive: &Archive, plan: &Plan) -> Result<(), Error> {
     let refused = |why: String| Err(Error::Refused(format!("plan {} {why}", plan.name())));
     if !archive.is_home_of(plan)? {
         return refused(
@@ -127,17 +129,14 @@ fn check_plan(archive: &Archive, catalog: &Catalog, plan: &Plan) -> Result<(), E
     {
         return refused(format!("has been replaced by plan {}", later.name()));
     }
-    let last_known =
-        plan.later_backups.iter().chain([&plan.backup]).filter_map(|name| backup_number(name)).max();
-    let mut unknown = catalog.backups.iter().filter(|it| backup_number(&it.name) > last_known);
-    match unknown.find(|it| it.current().is_some_and(|it| it.follows_erasure)) {
-        Some(erasure) => refused(format!(
-            "would bring back what was erased before backup {}. If its cluster is running, start this node on an empty \
-             folder instead. Otherwise make a new plan",
-            erasure.name
-        )),
-        None => Ok(()),
+    if !plan.later_backups.is_empty() {
+        return refused(
+            "is an earlier release's, and would leave out channels that later backups lack. If its cluster is running, start \
+             this node on an empty folder instead. Otherwise make a new plan"
+                .into(),
+        );
     }
+    Ok(())
 }
 
 fn remove_parts(folder: &Path) -> Result<(), Error> {
@@ -150,14 +149,13 @@ fn remove_parts(folder: &Path) -> Result<(), Error> {
 
 fn build(
     archive: &Archive,
-    catalog: &Catalog,
+    selection: &Selection,
     plan: &Plan,
     member: &Member,
     folder: &Folder,
     data: &Path,
 ) -> Result<(), Error> {
     let (failed, node, cluster) = (Error::folder(data), NodeId(member.id), &plan.cluster);
-    let selection = Selection::of(archive, catalog, plan)?;
     let identity = Identity {
         disk: member.founding_disk,
         secret: rand::random(),
@@ -179,7 +177,7 @@ fn build(
         let (loading, loaded) = mpsc::channel();
         let merging = scope.spawn(|| merge_index_until(&store, loaded));
         let result = crate::with_threads(crate::READING_THREADS, || {
-            shards.try_for_each(|shard| load(archive, shard, &selection, plan, &store, data))
+            shards.try_for_each(|shard| load(archive, shard, selection, plan, &store, data))
         });
         drop(loading);
         result.and(merging.join().expect("the store catches its index's panics").map_err(&failed))

@@ -36,16 +36,16 @@ pub fn write_shard(
     summary: &Summary,
     source: &mut impl ShardSource,
 ) -> Result<ShardManifest, Error> {
-    let base = draft.base_for(&manifest.hashes())?;
+    let base = draft.base_for(&manifest.hashes());
     let (highest_number, last_life, time) = (highest_number(summary), summary.lives, summary.time);
     let mut writer = ShardWriter {
         manifest: ShardManifest { highest_number, last_life, time, ..manifest },
         packs: PackWriter::new(draft, "pack"),
-        base: &base.shard,
+        base: &base,
         shared_files: BTreeMap::new(),
         ranges_per_query: SPARE_RANGES,
     };
-    let mut comparison = Comparison::begin(draft, &base, &writer.manifest, summary)?;
+    let mut comparison = Comparison::begin(draft, &base);
     let mut records = PackWriter::new(draft, "records");
     let (mut unwritten_summary, mut last) = (Some(summary.clone()), MessageRange::default());
     loop {
@@ -65,7 +65,7 @@ pub fn write_shard(
     writer.packs.close(&writer.manifest)?;
     records.close(&writer.manifest)?;
     draft.cold_packs.add_to(&mut writer.manifest, summary, draft)?;
-    draft.shard_finished(writer.manifest.clone(), comparison.end());
+    draft.shard_finished(writer.manifest.clone());
     Ok(writer.manifest)
 }
 
@@ -89,11 +89,11 @@ impl ShardWriter<'_> {
     fn copy(
         &mut self,
         stored: Vec<StoredChannel>,
-        shared: Vec<Channel>,
+        shared: Vec<Vec<Extent>>,
         source: &mut impl ShardSource,
     ) -> Result<Vec<Channel>, Error> {
         let (mut channels, mut gaps) = (Vec::with_capacity(stored.len()), VecDeque::new());
-        for (place, (StoredChannel { retained, record }, Channel { mut extents, suspended_by, .. })) in
+        for (place, (StoredChannel { retained, record }, mut extents)) in
             stored.into_iter().zip(shared).enumerate()
         {
             for extent in &mut extents {
@@ -116,7 +116,6 @@ impl ShardWriter<'_> {
                 life: retained.life,
                 record,
                 extents,
-                suspended_by,
             });
         }
         while !gaps.is_empty() {

@@ -5,7 +5,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 
-use runnel_engine::offline::{Committed, LogOutline, StoppedNode};
+use runnel_engine::offline::{LogOutline, StoppedNode};
 use runnel_model::summary::{LogEnd, Summary};
 use runnel_proto::wire::{Cluster, Shard};
 use runnel_proto::{NodeId, ShardId};
@@ -75,8 +75,6 @@ impl Source {
 pub struct ShardCopy<'a> {
     pub folder: &'a Path,
     pub reader: SpaceReader,
-    /// In a shard that the replay has split off, this is the parent's.
-    committed: Committed,
 }
 
 /// What some folders have together.
@@ -128,10 +126,8 @@ impl<'a> Gathered<'a> {
             committed: LogOutline::surely_committed,
             now,
         };
-        for (shard, _, reader, committed) in
-            replay.apply(opened, node).map_err(Error::folder(&source.path))?
-        {
-            self.copies.entry(shard).or_default().push(ShardCopy { folder: &source.path, reader, committed });
+        for (shard, _, reader) in replay.apply(opened, node).map_err(Error::folder(&source.path))? {
+            self.copies.entry(shard).or_default().push(ShardCopy { folder: &source.path, reader });
         }
         Ok(())
     }
@@ -159,25 +155,6 @@ impl<'a> Gathered<'a> {
     /// A shard's copies, the most complete first. A position means the same message in all of them.
     pub fn copies(&self, shard: ShardId) -> &[ShardCopy<'a>] {
         self.copies.get(&shard).map_or(&[], Vec::as_slice)
-    }
-
-    /// What a shard keeps of its most complete copy, whichever node leads next. See [`ShardManifest::committed`].
-    ///
-    /// [`ShardManifest::committed`]: crate::format::ShardManifest::committed
-    pub fn committed(&self, shard: ShardId) -> Option<Committed> {
-        let ShardCopy { reader, committed, .. } = self.copies(shard).first()?;
-        let logs = self.logs.get(&shard).map_or(&[][..], Vec::as_slice);
-        let is_known_to_lack_it = |voter: &u64| {
-            let mut own = logs.iter().filter(|log| log.replica.0 == *voter);
-            self.final_replicas.contains(&(shard.0, *voter))
-                && own.all(|log| log.end().index <= committed.index)
-        };
-        let was_not_acknowledged = reader.summary.members_changed_at <= committed.index
-            && reader.summary.majorities().map(Vec::from_iter).iter().any(|voters| {
-                2 * voters.iter().filter(|voter| is_known_to_lack_it(voter)).count() > voters.len()
-            });
-        let time = if was_not_acknowledged { reader.summary.time } else { committed.time };
-        Some(Committed { time, ..*committed })
     }
 
     /// Whether some entry was committed that most of its voters' folders lack. Those nodes have then gone on since, and may have

@@ -7,11 +7,11 @@ use parking_lot::Mutex;
 use rayon::prelude::*;
 
 use crate::archive::damage_mark;
-use crate::catalog::{Catalog, Listed, State};
+use crate::catalog::{Catalog, State};
 use crate::cold::check_copies;
-use crate::format::{Blob, File, Manifest, Plan, ShardManifest};
-use crate::selection::{Selection, backups_to_go_by, untraced_erasures};
-use crate::shard_reader::{Item, check_block, read_block, read_messages, read_summary};
+use crate::erasures::Erasures;
+use crate::format::{Blob, File, Manifest, ShardManifest};
+use crate::shard_reader::{Item, check_block, read_block, read_messages};
 use crate::{Archive, Error, READING_THREADS, with_threads};
 
 /// What has happened to a backup's files since it was written.
@@ -37,10 +37,12 @@ impl Damage {
 /// Reads and checks every byte that a restore of a backup would use. Damage is noted in the archive, if that is writable, for
 /// each backup that it touches.
 pub fn verify(archive: &Archive, catalog: &Catalog, name: &str) -> Result<Manifest, Error> {
-    verify_listed(archive, catalog, name, &mut BTreeSet::new())
+    let manifest = verify_listed(archive, catalog, name, &mut BTreeSet::new())?;
+    Erasures::read(archive)?.covering(catalog, &catalog.since(name)?[0]).require_names(&[])?;
+    Ok(manifest)
 }
 
-/// [`verify`], which also adds to `damaged` the backups that it finds to be so.
+/// [`verify`] for the backup's own files, which also adds to `damaged` the backups that it finds to be so.
 pub(crate) fn verify_listed(
     archive: &Archive,
     catalog: &Catalog,
@@ -70,79 +72,19 @@ pub(crate) fn verify_listed(
     if is_marked(name) {
         _ = archive.objects.remove(vec![damage_mark(name)]);
     }
-    read_later_backups(archive, catalog, name).map(|()| manifest)
+    Ok(manifest)
 }
 
-/// The archive's backups, of which none is called complete if its restore would be refused for another's sake.
+/// The archive's backups, of which none is called complete if its restore would be refused for an erasure's sake.
 pub fn list(archive: &Archive) -> Result<Catalog, Error> {
-    let (mut catalog, mut readable) = (Catalog::read(archive)?, BTreeMap::new());
+    let (mut catalog, erasures) = (Catalog::read(archive)?, Erasures::read(archive)?);
     for place in 0..catalog.backups.len() {
         let backup = &catalog.backups[place];
-        if backup.state == State::Complete {
-            match is_blocked(archive, &catalog, backup, &mut readable) {
-                Ok(false) => {}
-                Ok(true) | Err(Error::Refused(_)) => catalog.backups[place].state = State::Blocked,
-                Err(Error::Damaged { .. }) => catalog.backups[place].state = State::Damaged,
-                Err(error) => return Err(error),
-            }
+        if backup.state == State::Complete && !erasures.covering(&catalog, backup).unnamed.is_empty() {
+            catalog.backups[place].state = State::Blocked;
         }
     }
     Ok(catalog)
-}
-
-/// `readable` remembers which of the damaged backups still have their records.
-fn is_blocked(
-    archive: &Archive,
-    catalog: &Catalog,
-    backup: &Listed,
-    readable: &mut BTreeMap<String, bool>,
-) -> Result<bool, Error> {
-    let plan = plain_plan(catalog, &backup.name)?;
-    let needed = catalog.backups.iter().filter(|it| plan.later_backups.contains(&it.name));
-    for Listed { name, .. } in needed.filter(|it| matches!(it.state, State::Damaged | State::Unreadable)) {
-        if !*readable.entry(name.clone()).or_insert_with(|| read_records(archive, name).is_ok()) {
-            return Ok(true);
-        }
-    }
-    if !untraced_erasures(catalog, backup).is_empty() {
-        Selection::of(archive, catalog, &plan)?;
-    }
-    Ok(false)
-}
-
-fn read_records(archive: &Archive, name: &str) -> Result<(), Error> {
-    let Manifest { shards, .. } = archive.manifest(name)?;
-    let read = |shard: &ShardManifest| {
-        shard.blocks.iter().try_for_each(|&block| read_block(archive, shard, block).map(drop))
-    };
-    with_threads(READING_THREADS, || shards.par_iter().with_max_len(1).try_for_each(read))
-}
-
-/// What a restore selects if it has no flags.
-fn plain_plan(catalog: &Catalog, name: &str) -> Result<Plan, Error> {
-    Ok(Plan {
-        backup: name.into(),
-        later_backups: backups_to_go_by(catalog, name, false)?,
-        ..Plan::default()
-    })
-}
-
-fn read_later_backups(archive: &Archive, catalog: &Catalog, name: &str) -> Result<(), Error> {
-    let plan = plain_plan(catalog, name)?;
-    if plan.later_backups.is_empty() {
-        return Ok(());
-    }
-    let selection = Selection::of(archive, catalog, &plan)?;
-    let read =
-        |shard| selection.channels(shard, &read_summary(archive, shard)?).try_for_each(|it| it.map(drop));
-    let shards = selection.backup.shards.par_iter().with_max_len(1);
-    with_threads(READING_THREADS, || shards.try_for_each(read)).inspect_err(|_| {
-        for later in &plan.later_backups {
-            if matches!(read_records(archive, later), Err(Error::Damaged { .. })) {
-                _ = archive.objects.put(&damage_mark(later), Vec::new());
-            }
-        }
-    })
 }
 
 /// Reads all of a backup, and counts the messages that damage has cost as lost in its manifest.

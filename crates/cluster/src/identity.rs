@@ -87,17 +87,3 @@ pub enum Superseded {
     /// The disk was found to be an old one after it had served on an operator's word, so it may have what no other has.
     Contradicted,
 }
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    /// This bug is open, and is among the known issues.
-    #[test]
-    #[should_panic(expected = "both go on")]
-    fn one_of_two_restores_from_different_archives_replaces_the_other() {
-        let [first, second] =
-            [2, 3].map(|id| ClusterIdentity { id, replaced_ids: vec![1], ..Default::default() });
-        assert!(first.replaces(&second) || second.replaces(&first), "both go on");
-    }
-}

@@ -68,20 +68,6 @@ pub struct StoppedReplica {
     state: State,
 }
 
-/// The last state of a shard that no later leader can replace.
-#[derive(Clone, Copy, PartialEq, prost::Message)]
-pub struct Committed {
-    /// Its last entry's index.
-    #[prost(uint64, tag = "1")]
-    pub index: u64,
-    /// The last life that it had given out.
-    #[prost(uint64, tag = "2")]
-    pub last_life: u64,
-    /// Its last entry's time.
-    #[prost(uint64, tag = "3")]
-    pub time: u64,
-}
-
 /// Enough of a replica's log to compare it with another.
 #[derive(Clone, Debug)]
 pub struct LogOutline {
@@ -202,7 +188,7 @@ impl StoppedReplica {
     }
 
     /// Applies the entries up to `last`, and gives what a checkpoint must store. Those after `committed` are in a generation
-    /// that begins `now`. The children of any splits among them follow the replica itself. It also gives the state before that generation.
+    /// that begins `now`. The children of any splits among them follow the replica itself.
     pub fn apply(
         mut self,
         committed: u64,
@@ -210,11 +196,10 @@ impl StoppedReplica {
         wanted: &Records,
         now: LogTime,
         next_space: &mut SpaceId,
-    ) -> Result<(Vec<Changes>, Committed), Malformed> {
+    ) -> Result<Vec<Changes>, Malformed> {
         self.state.loaded(wanted)?;
         while self.state.apply_next(committed.min(last), &mut Counters::default()).is_some() {}
         let summary = &mut self.state.summary;
-        let committed = Committed { index: summary.index, last_life: summary.lives, time: summary.time };
         if summary.index < last {
             summary.generations.push(generation_above(highest_number(summary), now));
         }
@@ -225,7 +210,7 @@ impl StoppedReplica {
         let mut changes = vec![self.state.take_changes()];
         changes
             .extend(self.state.take_offspring(|| std::mem::replace(next_space, SpaceId(next_space.0 + 1))));
-        Ok((changes, committed))
+        Ok(changes)
     }
 }
 
@@ -384,7 +369,7 @@ mod tests {
             let last = replica.follow(newest, &mut Counted::default())?;
             let wanted = replica.wanted();
             let sessions = Sessions::restore(
-                &replica.apply(last, last, &wanted, 0, &mut SpaceId(9)).unwrap().0[0].sessions,
+                &replica.apply(last, last, &wanted, 0, &mut SpaceId(9)).unwrap()[0].sessions,
             )
             .unwrap();
             Some((0..=u8::MAX).filter(|&name| sessions.of_client(&[name; 16]).is_some()).collect())

@@ -17,7 +17,6 @@ pub mod counters;
 pub mod early_dates;
 pub mod fingerprint;
 pub mod ids;
-pub mod landmarks;
 pub mod message;
 pub mod notes;
 pub mod read_queue;

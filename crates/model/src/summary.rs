@@ -12,7 +12,6 @@ use crate::codec::Malformed;
 use crate::cold::LastPack;
 use crate::early_dates::EarlyDates;
 use crate::ids::{GroupId, LogTime, SessionId, TopicId};
-use crate::landmarks::Landmark;
 
 /// When the verdicts take up more than this, the older half is dropped.
 const MAX_VERDICT_BYTES: usize = 256 << 10;
@@ -80,10 +79,7 @@ pub struct Summary {
     /// reaches can tell which of its entries are committed.
     #[prost(message, repeated, tag = "19")]
     pub ended_terms: Vec<LogEnd>,
-    /// When the latest terms began, oldest first.
-    #[prost(message, repeated, tag = "40")]
-    pub landmarks: Vec<Landmark>,
-    /// The shard has been restored, and has applied no entry with a time since.
+    /// The shard has been restored, and has applied no entry with a time since. Format 7 has also used the tag 40.
     #[prost(bool, tag = "41")]
     pub is_newly_restored: bool,
     /// Every offset that was given out before this generation is refused. It is 0 if there is no such generation.
@@ -221,7 +217,6 @@ impl Summary {
             leap_dates: self.leap_dates.clone(),
             generations: self.generations.clone(),
             ended_terms: self.ended_terms.clone(),
-            landmarks: self.landmarks.clone(),
             splits: self.splits.clone(),
             topics: Vec::new(),
             cluster: None,

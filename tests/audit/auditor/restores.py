@@ -217,6 +217,7 @@ class Restores(Cluster):
     async def restore(self, backup: Backup, numbers: list[int], left_as: str) -> None:
         """The old machines that the new cluster does not use are left `killed`, `frozen` or `running`, and return."""
         old, clients = self.nodes, self.libraries
+        replaced_id = max(self.load.era_of_cluster, key=self.load.era_of_cluster.__getitem__)
         spare = [node for node in old if node.number not in numbers]
         for node in old:
             if node not in spare or left_as == "killed":
@@ -225,7 +226,9 @@ class Restores(Cluster):
                 node.process.send_signal(signal.SIGSTOP)
         self.era, self.libraries, self.replaced = self.era + 1, [], self.replaced + old
         self.nodes, source = self.machines(numbers), ("--from", self.folder / "archive")
-        choice = ["--replace", "--backup", backup.name] + ["--accept-data-loss"] * (backup.safe < backup.cut)
+        # No clock is wrong here, so the time orders the clusters that have no backup.
+        choice = ["--replace", replaced_id, "--above", "0", "--undelete", "--backup", backup.name]
+        choice += ["--accept-data-loss"] * (backup.safe < backup.cut)
         plan = await self.command("restore", "plan", *source, *choice, "--nodes", ",".join(self.addresses))
         for node in self.nodes:
             await self.command(
@@ -265,7 +268,9 @@ class Restores(Cluster):
         self.load.web.era_of_host[survivor.host] = self.load.era_of_cluster[cluster] = self.era
         self.load.web.hosts[:], self.load.births = [survivor.host], 0
         ids = ",".join(str(it["id"]) for it in view["members"] if it["address"].decode() != survivor.address)
-        await self.command("cluster", "salvage", "--lost", ids, "--accept-data-loss", cluster, "-s", survivor.address)
+        archive = self.folder / "archive"
+        flags = ["--archive", archive] * archive.exists() + ["--accept-data-loss", cluster, "-s", survivor.address]
+        await self.command("cluster", "salvage", "--lost", ids, *flags)
         self.record.write("era", era=self.era, source=self.era - 1, safe=safe, cut=now(), is_salvage=True)
         for node in lost:
             node.start()

@@ -22,7 +22,7 @@ if first.returncode:
     judge(True, "The backup with the wrong clock was refused.")
 cluster.cli("backup", "--to", archive, check=True)
 cluster.cli("channel", "purge", "alice/", "--force", check=True)
-cluster.cli("cluster", "erase", "--archive", archive, check=True)
+cluster.cli("cluster", "erase", "--prefix", "alice/", "--archive", archive, check=True)
 time.sleep(6)
 cluster.cli("backup", "--to", archive, check=True)
 pruned = cluster.cli("backup", "prune", archive, "--keep-within", "3s")

@@ -22,7 +22,7 @@ copies = [shutil.copytree(cluster.data(node), f"{cluster.root}/copy{node}") for 
 cluster.found()
 
 cluster.cli("channel", "purge", "alice/", "--force", check=True)
-say(cluster.cli("cluster", "erase", "--archive", archive, check=True).stderr)
+say(cluster.cli("cluster", "erase", "--prefix", "alice/", "--archive", archive, check=True).stderr)
 if not os.environ.get("CONTROL"):
     taken = cluster.cli("backup", "--to", archive, *copies)
     require(taken.returncode == 0 or "an older state" in taken.stderr, f"The backup failed: {taken.stderr}")

@@ -10,6 +10,7 @@ import time
 
 from cluster import Cluster, addr
 from s3 import Bucket
+from operator_steps import REPLACE
 from verdict import judge, require, say
 
 CONTROL = os.environ.get("CONTROL") == "1"
@@ -45,7 +46,7 @@ verified = cluster.cli("backup", "verify", archive, *key)
 cluster.kill(1)
 os.rename(cluster.data(1), f"{cluster.root}/original")
 restored = cluster.cli(
-    "restore", "--replace", "--from", archive, "--data", cluster.data(1), "--address", addr(1), *key
+    "restore", *REPLACE, "--from", archive, "--data", cluster.data(1), "--address", addr(1), *key
 )
 if restored.returncode == 0:
     cluster.start(1)

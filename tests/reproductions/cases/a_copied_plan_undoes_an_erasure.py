@@ -34,6 +34,7 @@ words = [
     "--as-copy",
     "--from",
     second,
+    "--undelete",
     "--backup",
     backup,
     "--address",

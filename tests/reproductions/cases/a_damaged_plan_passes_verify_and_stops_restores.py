@@ -8,6 +8,7 @@ import glob
 import os
 
 from cluster import Cluster
+from operator_steps import REPLACE
 from verdict import judge, require, say
 
 cluster = Cluster(1, shards=2)
@@ -24,7 +25,7 @@ if os.environ.get("CONTROL") != "1":
 cluster.cli("backup", "--to", archive, "--full", check=True)
 verified = cluster.cli("backup", "verify", archive)
 say("The check:", verified.returncode, verified.stdout.strip(), verified.stderr.strip())
-restored = cluster.cli("restore", "--replace", "--from", archive, "--data", f"{cluster.root}/restored")
+restored = cluster.cli("restore", *REPLACE, "--from", archive, "--data", f"{cluster.root}/restored")
 judge(
     verified.returncode or not restored.returncode,
     f"`verify` ends with {verified.returncode}, and the restore with {restored.returncode}. {restored.stderr.strip().splitlines()[-1:]}",

@@ -38,6 +38,7 @@ result = copy.cli(
     "--as-copy",
     "--from",
     archive,
+    "--undelete",
     "--backup",
     backups[archive],
     "--address",

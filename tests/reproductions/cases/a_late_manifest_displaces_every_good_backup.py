@@ -9,6 +9,7 @@ import os
 
 from cluster import Cluster, addr
 from s3 import Bucket
+from operator_steps import REPLACE
 from verdict import judge, require, say
 
 CONTROL = os.environ.get("CONTROL") == "1"
@@ -44,7 +45,7 @@ say("The archive now has:", sorted(bucket.objects))
 cluster.kill(1)
 os.rename(cluster.data(1), f"{cluster.root}/original")
 restored = cluster.cli(
-    "restore", "--replace", "--from", ARCHIVE, "--data", cluster.data(1), "--address", addr(1)
+    "restore", *REPLACE, "--from", ARCHIVE, "--data", cluster.data(1), "--address", addr(1)
 )
 judge(
     restored.returncode == 0,

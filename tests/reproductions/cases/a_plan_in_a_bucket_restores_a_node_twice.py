@@ -11,6 +11,7 @@ import time
 
 from cluster import BIN, Cluster, addr
 from s3 import Bucket
+from operator_steps import REPLACE
 from verdict import judge, require
 
 CONTROL = os.environ.get("CONTROL") == "1"
@@ -27,7 +28,7 @@ ARCHIVE, cluster = "s3://bucket/chat", Cluster(1, shards=2)
 cluster.cli("send", "chat-1", "hello", check=True)
 cluster.cli("backup", "--to", ARCHIVE, check=True)
 cluster.kill(1)
-planned = cluster.cli("restore", "plan", "--replace", "--from", ARCHIVE, "--nodes", addr(1), check=True)
+planned = cluster.cli("restore", "plan", *REPLACE, "--from", ARCHIVE, "--nodes", addr(1), check=True)
 plan = re.search("[0-9a-f]{16}", planned.stdout)[0]
 
 delay, folders, restores = 0.1, [f"{cluster.root}/{it}" for it in "ab"], []

@@ -19,7 +19,7 @@ cluster.cli(
     "restore", "--from", archive, *choice, "--data", f"{cluster.root}/copy", "--address", addr(9), check=True
 )
 cluster.cli("channel", "purge", "alice@example.com/", "--force", check=True)
-cluster.cli("cluster", "erase", "--archive", archive, check=True)
+cluster.cli("cluster", "erase", "--prefix", "alice@example.com/", "--archive", archive, check=True)
 cluster.cli("backup", "prune", archive, "--keep-last", 1, check=True)
 files = sh(f"cd {archive} && grep -rlaF {NAME} .", check=False).split()
 judge(not files, f"After the erasure and the prune, these files of the archive have the name: {files}.")

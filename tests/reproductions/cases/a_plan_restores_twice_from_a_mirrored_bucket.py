@@ -7,6 +7,7 @@ import os
 
 import s3
 from cluster import Cluster, addr
+from operator_steps import REPLACE
 from verdict import judge, say
 
 ARCHIVE = "s3://bucket/chat"
@@ -17,7 +18,7 @@ cluster.cli("send", "chat-1", "hello", check=True)
 cluster.cli("backup", "--to", ARCHIVE, check=True)
 cluster.kill(1)
 plan = cluster.cli(
-    "restore", "plan", "--replace", "--from", ARCHIVE, "--nodes", addr(1), check=True
+    "restore", "plan", *REPLACE, "--from", ARCHIVE, "--nodes", addr(1), check=True
 ).stdout.strip()
 mirrored = {PREFIX + key: value for key, value in primary.objects.items()}
 

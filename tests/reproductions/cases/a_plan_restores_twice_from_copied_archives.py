@@ -12,7 +12,7 @@ import urllib.error
 import urllib.request
 
 from cluster import HTTP_PORT, Cluster, ip
-from operator_steps import back_up, empty
+from operator_steps import REPLACE, back_up, empty
 from verdict import judge
 
 cluster = Cluster(3, shards=4, env=lambda node: {"RUNNEL_HTTP": f"{ip(node)}:{HTTP_PORT}"})
@@ -21,7 +21,7 @@ archive, url = f"{cluster.root}/archive", f"http://{ip(1)}:{HTTP_PORT}/v1/topics
 
 def make_plan():
     return cluster.cli(
-        "restore", "plan", "--replace", "--from", archive, "--nodes", cluster.servers, check=True
+        "restore", "plan", *REPLACE, "--from", archive, "--nodes", cluster.servers, check=True
     ).stdout.strip()
 
 

@@ -31,7 +31,7 @@ def main() -> None:
     cluster.cli("send", "bob/chat", os.urandom(2_000).hex(), check=True)
     first = run("backup", "--to", archive).split()[1]
     run("channel", "purge", "alice/", "--force")
-    run("cluster", "erase", "--archive", archive)
+    run("cluster", "erase", "--prefix", "alice/", "--archive", archive)
     run("backup", "--to", archive)
     say(run("backup", "prune", archive, "--keep-last", "1"))
     if os.environ.get("CONTROL") == "1":

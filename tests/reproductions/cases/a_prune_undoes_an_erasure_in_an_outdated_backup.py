@@ -39,6 +39,7 @@ copy.cli(
     "--as-copy",
     "--from",
     archive,
+    "--undelete",
     "--backup",
     outdated,
     "--address",

@@ -36,7 +36,7 @@ if not os.environ.get("CONTROL"):
     cluster.found()
 cluster.cli("channel", "purge", "alice/", "--force", check=True)
 # The erasure is recorded even if the command can't vouch for the backup that has the lost channels.
-erased = cluster.cli("cluster", "erase", "--archive", f"{cluster.root}/archive")
+erased = cluster.cli("cluster", "erase", "--prefix", "alice/", "--archive", f"{cluster.root}/archive")
 require(erased.returncode == 0 or whole in erased.stderr, f"The erasure failed: {erased.stderr}")
 
 restore(cluster, "--backup", whole, "--undelete")

@@ -40,7 +40,7 @@ if IS_PLAN:
     require(time.time() < planned_at + 38, "The salvage came too late.")
     time.sleep(planned_at + 42 - time.time())
 before = asyncio.run(numbers())
-restore(cluster)
+restore(cluster, above=max(before))
 nodes.set(0)
 cluster.found()
 after = asyncio.run(numbers())

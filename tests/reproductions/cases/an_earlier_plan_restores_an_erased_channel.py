@@ -16,13 +16,13 @@ backup = back_up(cluster)
 
 
 def make_plan() -> str:
-    words = ["--from", archive, "--backup", backup, "--as-copy", "--nodes", addr(9)]
+    words = ["--from", archive, "--backup", backup, "--undelete", "--as-copy", "--nodes", addr(9)]
     return cluster.cli("restore", "plan", *words, check=True).stdout.strip()
 
 
 plan = None if os.environ.get("CONTROL") == "1" else make_plan()
 cluster.cli("channel", "purge", "alice/", "--force", check=True)
-say(cluster.cli("cluster", "erase", "--archive", archive, check=True).stderr)
+say(cluster.cli("cluster", "erase", "--prefix", "alice/", "--archive", archive, check=True).stderr)
 copy = Cluster(1, listen=lambda _: addr(9), advertise=lambda _: addr(9), start=False)
 result = copy.cli(
     "restore", "--from", archive, "--plan", plan or make_plan(), "--address", addr(9), "--data", copy.data(1)

@@ -54,6 +54,7 @@ result = copy.cli(
     "--as-copy",
     "--from",
     archive,
+    "--undelete",
     "--backup",
     tuesday,
     "--address",

@@ -1,7 +1,7 @@
 """Under a6452b6b, a cluster was backed up, its folders were put back, and it was backed up again. This build restores the first backup.
 
-docs/operate/backups.md: a channel can be lost "with folders that were put back. No restore leaves such a channel out."
-UNDELETE=1 is the control. If RECORD_WITH names a build of a6452b6b, the archive beside this file is recorded afresh.
+docs/operate/backups.md: a restore gives exactly its backup.
+If RECORD_WITH names a build of a6452b6b, the archive beside this file is recorded afresh.
 """
 
 import os
@@ -46,7 +46,7 @@ if "RECORD_WITH" in os.environ:
 cluster = Cluster(3, shards=1)
 shutil.unpack_archive(ARCHIVE, cluster.root)
 first = min(os.listdir(f"{cluster.root}/archive/backups"))
-restore(cluster, "--backup", first, *["--undelete"] * bool(os.environ.get("UNDELETE")))
+restore(cluster, "--backup", first)
 cluster.found()
 read = cluster.cli("read", "new", "--raw")
 judge("acknowledged" in read.stdout, f"The restore of the first backup gives: {read.stdout}{read.stderr}")

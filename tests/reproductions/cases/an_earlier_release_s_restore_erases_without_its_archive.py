@@ -9,7 +9,7 @@ import signal
 
 import cluster as harness
 from cluster import Cluster, addr
-from operator_steps import back_up, empty, restore
+from operator_steps import REPLACE, back_up, empty, restore
 from verdict import judge, require
 
 
@@ -23,7 +23,7 @@ def main() -> None:
     cluster.kill(1, 2, 3)
     source, flags = ["--from", f"{cluster.root}/archive"], []
     if os.environ.get("CONTROL") == "1":
-        harness.BIN, flags = present, ["--replace"]
+        harness.BIN, flags = present, REPLACE
     plan = cluster.cli(
         "restore", "plan", *source, *flags, "--nodes", cluster.servers, check=True
     ).stdout.strip()

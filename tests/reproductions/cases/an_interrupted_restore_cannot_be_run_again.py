@@ -11,6 +11,7 @@ import threading
 
 from cluster import BIN, Cluster, addr
 from s3 import Bucket
+from operator_steps import REPLACE
 from verdict import judge, require, say
 
 CONTROL = os.environ.get("CONTROL") == "1"
@@ -30,7 +31,7 @@ cluster.cli("send", "chat-1", "hello", check=True)
 cluster.cli("backup", "--to", ARCHIVE, check=True)
 cluster.kill(1, 2, 3)
 planned = cluster.cli(
-    "restore", "plan", "--replace", "--from", ARCHIVE, "--nodes", cluster.servers, check=True
+    "restore", "plan", *REPLACE, "--from", ARCHIVE, "--nodes", cluster.servers, check=True
 )
 plan = re.search("[0-9a-f]{16}", planned.stdout)[0]
 restore = [

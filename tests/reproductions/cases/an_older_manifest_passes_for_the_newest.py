@@ -21,7 +21,7 @@ cluster.cli("send", "alice/chat", "secret", check=True)
 first = back_up(cluster)
 cluster.cli("send", "order", "paid", check=True)
 cluster.cli("channel", "purge", "alice/", "--force", check=True)
-cluster.cli("cluster", "erase", "--archive", archive, check=True)
+cluster.cli("cluster", "erase", "--prefix", "alice/", "--archive", archive, check=True)
 last = max(os.listdir(f"{archive}/backups"))
 require(last != first, "The erasure took no backup.")
 if not os.environ.get("CONTROL"):

@@ -14,7 +14,7 @@ import time
 
 import cluster as harness
 from cluster import Cluster, addr
-from operator_steps import back_up, empty
+from operator_steps import REPLACE, back_up, empty
 from verdict import judge, require, say
 
 NEW, OLD = harness.BIN, os.environ.get("OLD_RUNNEL")
@@ -54,7 +54,7 @@ elif os.environ.get("CONTROL") != "1":
 states = [json.loads(it)["state"] for it in as_user("backup", "list", "--json", archive).stdout.splitlines()]
 names = None
 if not as_user(
-    "restore", "--replace", "--from", archive, "--address", addr(1), "--data", cluster.data(1)
+    "restore", *REPLACE, "--from", archive, "--address", addr(1), "--data", cluster.data(1)
 ).returncode:
     cluster.found()
     listed = cluster.cli("channel", "list", "--json", check=True).stdout

@@ -42,7 +42,7 @@ statuses = {
     "backup": as_user("backup", "--to", archive),
     "--full": as_user("backup", "--full", "--to", archive),
     "list": as_user("backup", "list", archive),
-    "erase": as_user("cluster", "erase", "--archive", archive),
+    "erase": as_user("cluster", "erase", "--prefix", "alice/", "--archive", archive),
     "restore": as_user("restore", "--as-copy", "--data", "restored", "--from", archive),
     "prune": as_user("backup", "prune", archive, "--keep-last", "1"),
 }

@@ -143,7 +143,7 @@ class Run:
                 await asyncio.sleep(0.3)
             left = [it.name async for it in self.operator.channels(user, topic="kept")]
             check("a purge leaves no channel", not left, left)
-            if not (await self.cli("cluster", "erase", "--archive", self.archive, "--timeout", "90s")).returncode:
+            if not (await self.cli("cluster", "erase", "--prefix", f"{user}/", "--archive", self.archive, "--timeout", "90s")).returncode:
                 folders = " ".join(map(self.cluster.data, self.cluster.ids))
                 files = await asyncio.to_thread(sh, f"LC_ALL=C grep -rlaF {user} {folders}", False)
                 check("an erased user is in no file", not files, (user, files))
@@ -166,7 +166,7 @@ class Run:
     async def check_restore(self, backup: Backup) -> None:
         folder, plain = f"{self.cluster.root}/copy", {"PATH": os.environ["PATH"]}
         result = await self.cli("restore", "--from", self.archive, "--backup", backup.name, "--data", folder, "--address", COPY, "--as-copy",
-                                *random.choice([[], ["--undelete"]]))
+                                "--undelete")
         check("a complete backup can be restored", not result.returncode, result.stderr)
         if result.returncode:
             return

@@ -1,6 +1,6 @@
-"""A shard has over 30 leaders between a backup of its folders and the next backup. A restore of the first has a deleted channel.
+"""A shard has over 30 leaders between a backup of its folders and the next backup. A restore of the first has an erased channel.
 
-docs/operate/backups.md: "A restore leaves out each channel that a later backup in the archive shows to have been deleted". CONTROL=1 has three leaders.
+docs/operate/backups.md: a restore leaves out what an erasure has named. CONTROL=1 has three leaders.
 """
 
 import os
@@ -20,7 +20,7 @@ for _ in range(2 if os.environ.get("CONTROL") else 34):
     cluster.kill(1)
     cluster.found()
 cluster.cli("channel", "delete", "gone", "--force", check=True)
-back_up(cluster)
+cluster.cli("cluster", "erase", "--channel", "gone", "--archive", f"{cluster.root}/archive", check=True)
 restore(cluster, "--backup", first)
 cluster.found()
 is_back = '"gone"' in cluster.cli("channel", "list", "--json", check=True).stdout

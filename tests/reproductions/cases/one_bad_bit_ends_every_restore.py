@@ -34,6 +34,7 @@ for name in complete:
         "restore",
         "--from",
         archive,
+        "--undelete",
         "--backup",
         name,
         "--as-copy",

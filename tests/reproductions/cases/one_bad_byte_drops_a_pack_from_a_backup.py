@@ -8,6 +8,7 @@ import time
 
 from cluster import Cluster, addr
 from s3 import Bucket
+from operator_steps import REPLACE
 from verdict import judge, require, say
 
 CONTROL = os.environ.get("CONTROL") == "1"
@@ -54,7 +55,7 @@ cluster.kill(1)
 os.rename(cluster.data(1), f"{cluster.root}/original")
 run(
     "restore",
-    "--replace",
+    *REPLACE,
     "--from",
     f"{cluster.root}/archive",
     "--data",

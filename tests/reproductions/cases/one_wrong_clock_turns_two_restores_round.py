@@ -9,7 +9,7 @@ import os
 import time
 
 from cluster import Cluster, Knob, addr, shim
-from operator_steps import back_up, empty, is_superseded, restore
+from operator_steps import REPLACE, back_up, empty, is_superseded, restore
 from verdict import judge, require, say
 
 IS_SLOW, IS_WRONG = os.environ.get("SLOW") == "1", os.environ.get("CONTROL") != "1"
@@ -23,7 +23,7 @@ def restore_single(cluster: Cluster, clock: Knob, archive: str) -> None:
     clock.set((-3600 if IS_SLOW else 3600) * IS_WRONG)
     cluster.access = shim(SHIM_CLOCK=clock)
     place = ["--data", cluster.data(ODD), "--address", addr(ODD)]
-    cluster.cli("restore", "--replace", "--from", f"{cluster.root}/{archive}", *place, check=True)
+    cluster.cli("restore", *REPLACE, "--from", f"{cluster.root}/{archive}", *place, check=True)
     cluster.access, founders, cluster.founders = {}, cluster.founders, [ODD]
     cluster.start(ODD)
     cluster.founders = founders

@@ -1,8 +1,12 @@
 """The steps of docs/operate/operations.md that several cases take."""
-import asyncio, os, re, shutil, signal, time
+import asyncio, json, os, re, shutil, signal, time
 
 from cluster import Cluster, addr
 from verdict import require, say
+
+
+# These flags replace every cluster that the archive knows of, with or without a backup.
+REPLACE = ("--replace", "00000000000000ff", "--above", "0")
 
 
 def founded_by_init(n, **options):
@@ -41,16 +45,28 @@ def back_up(cluster, *folders, archive="archive", may_be_behind=False):
     return taken.stdout.split()[1]
 
 
-def restore(cluster, *flags, nodes=None, without=(), archive="archive"):
+def restore(cluster, *flags, nodes=None, without=(), archive="archive", above=0):
     """Stops and empties the nodes, and restores the archive on them. It does not start them. `flags` are for the plan.
 
-    The nodes in `without` are in the plan, but their machines miss the restore.
+    The nodes in `without` are in the plan, but their machines miss the restore. A `--backup` need not be the newest.
+    If the plan is refused for lack of a number, it is made again with `above`.
     """
     nodes, source = nodes or cluster.ids, ["--from", f"{cluster.root}/{archive}"]
     present = [node for node in nodes if node not in without]
     cluster.kill(*(node for node in present if node in cluster.processes), sig=signal.SIGTERM)
-    flags += () if {"--as-copy", "--prefix"} & set(flags) else ("--replace",)
-    plan = cluster.cli("restore", "plan", *source, "--nodes", ",".join(map(cluster.advertise, nodes)), *flags, check=True).stdout.strip()
+    is_copy = bool({"--as-copy", "--prefix"} & set(flags))
+    flags += ("--undelete",) * ("--backup" in flags and "--undelete" not in flags)
+    if not is_copy:
+        listed = map(json.loads, cluster.cli("backup", "list", source[1], "--json", check=True).stdout.splitlines())
+        flags += ("--replace", cluster.restored_id or [it["cluster"] for it in listed if "cluster" in it][-1])
+    words = ["restore", "plan", *source, "--nodes", ",".join(map(cluster.advertise, nodes)), *flags]
+    planned = cluster.cli(*words)
+    if "--above" in planned.stderr:
+        planned = cluster.cli(*words, "--above", above)
+    require(planned.returncode == 0, f"The plan failed: {planned.stderr}")
+    plan = planned.stdout.strip()
+    if not is_copy:
+        cluster.restored_id = plan
     for node in present:
         empty(cluster, node)
         cluster.cli("restore", *source, "--plan", plan, "--address", cluster.advertise(node), "--data", cluster.data(node), check=True)
@@ -59,12 +75,10 @@ def restore(cluster, *flags, nodes=None, without=(), archive="archive"):
 def restore_and_start(cluster, *copies, nodes=None, without=(), archive="archive"):
     """Restores copied folders or a snapshot, starts the restored nodes, and vouches for them if a machine is missing.
 
-    Folders that are older than the usual archive's newest backup need another `archive`, which gets the usual one's plans.
+    Folders that are older than the usual archive's newest backup need another `archive`.
     """
     is_one_node = len(copies) == 1
     backup = back_up(cluster, *copies, archive=archive, may_be_behind=is_one_node)
-    if archive != "archive":
-        shutil.copytree(f"{cluster.root}/archive/plans", f"{cluster.root}/{archive}/plans")
     restore(cluster, "--backup", backup, *["--accept-data-loss"] * is_one_node, nodes=nodes, without=without, archive=archive)
     present = [node for node in nodes or cluster.ids if node not in without]
     for node in present:
@@ -83,6 +97,10 @@ def salvage(cluster, *lost):
     result = cluster.cli(*words)
     if asked := re.search(r"--accept-data-loss (\w+)", result.stderr):
         result = cluster.cli(*words, "--accept-data-loss", asked[1])
+        if "--archive" in result.stderr:
+            archive = f"{cluster.root}/archive"
+            record = ["--archive", archive] if os.path.exists(archive) else ["--ignore-backups"]
+            result = cluster.cli(*words, "--accept-data-loss", asked[1], *record)
     return result
 
 

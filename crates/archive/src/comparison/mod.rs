@@ -124,7 +124,7 @@ impl<Guard> StoppedDisks<Guard> {
         for (place, folder) in folders.iter().enumerate() {
             let (opened, node, guard) = open(place)?;
             guards.push(guard);
-            for (shard, id, reader, _) in replay.apply(opened, node).map_err(Error::folder(folder))? {
+            for (shard, id, reader) in replay.apply(opened, node).map_err(Error::folder(folder))? {
                 replicas.entry(shard).or_default().push(Replica { id, folder: folder.clone(), reader });
             }
         }

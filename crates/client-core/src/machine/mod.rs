@@ -19,7 +19,7 @@ mod splits;
 mod transport;
 mod writers;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -116,6 +116,8 @@ pub struct Machine {
     trouble: Option<String>,
     /// How often nodes of another cluster have refused the client. That counts only until it has been welcomed.
     wrong_cluster_refusals: usize,
+    /// The addresses at which another cluster has answered, since the client was last welcomed.
+    foreign_addresses: BTreeSet<String>,
     /// How many sweeps in a row have found a shard that is needed and not open.
     stuck_sweeps: u32,
     sweeps: Sweeps,
@@ -163,6 +165,7 @@ impl Machine {
             agenda: Agenda::default(),
             trouble: None,
             wrong_cluster_refusals: 0,
+            foreign_addresses: BTreeSet::new(),
             stuck_sweeps: 0,
             sweeps: Sweeps::new(now, Duration::ZERO),
             cluster: None,

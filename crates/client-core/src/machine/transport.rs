@@ -62,7 +62,8 @@ impl Machine {
 
     /// One node of another cluster proves little, since it may have taken over an address, or have been replaced itself.
     fn handle_wrong_cluster(&mut self, now: Instant, id: ConnectionId, error: Error) {
-        if error.replaced_by.is_some() {
+        self.foreign_addresses.extend(self.connections.get_mut(id).map(|it| it.address.clone()));
+        if error.replaced_by.is_some() || self.has_lost_every_address() {
             tracing::error!("{error}");
             self.closed_by = error;
             return self.abort();
@@ -73,6 +74,13 @@ impl Machine {
             self.wrong_cluster_refusals = 0;
             self.end_everything(now, &error);
         }
+    }
+
+    /// Whether other clusters have taken all the addresses at which the client could find its own again.
+    fn has_lost_every_address(&self) -> bool {
+        let Some(cluster) = &self.cluster else { return false };
+        let mut addresses = cluster.members.iter().map(|member| &member.address).chain(&self.config.servers);
+        !self.connections.is_connected() && addresses.all(|address| self.foreign_addresses.contains(address))
     }
 
     fn move_sessions_from(&mut self, now: Instant, id: ConnectionId) {
@@ -263,6 +271,7 @@ impl Machine {
             return self.handle_disconnected(now, id, REMOVED);
         }
         self.trouble = None;
+        self.foreign_addresses.clear();
         self.bearer.welcomed(now, welcome.expires_in);
         if let Some(replaced) = self.connections.welcome(now, id, node, &mut self.agenda) {
             self.move_sessions_from(now, replaced);

@@ -243,11 +243,6 @@ impl Record {
         self.suspended_without_groups_until.saturating_add(self.overtime_without_groups.unwrap_or(0))
     }
 
-    /// Whether any of its suspensions was given a time of day, and not a duration.
-    pub fn is_suspended_until_a_time(&self) -> bool {
-        self.overtime_without_groups.is_some() || self.cursors.iter().any(|cursor| cursor.until_time != 0)
-    }
-
     /// Ends the suspension that waits for the topic's next group.
     #[inline]
     pub fn resume_without_groups(&mut self) {

@@ -8,9 +8,10 @@ use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::time::{Duration, UNIX_EPOCH};
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use bytesize::ByteSize;
-use runnel_archive::format::Manifest;
+use clap::builder::NonEmptyStringValueParser;
+use runnel_archive::format::{Manifest, Names};
 use runnel_archive::{ArchiveKey, Location};
 use serde_json::{Value, json};
 
@@ -44,6 +45,35 @@ impl KeyFile {
             path: archive.into(),
             key: self.key_file.as_deref().map(ArchiveKey::read).transpose()?,
         })
+    }
+}
+
+/// The channels that an erasure takes out of earlier backups.
+#[derive(Clone, Debug, clap::Args)]
+pub struct ErasedNames {
+    /// Restores of earlier backups leave out the channels whose names start so. It can be repeated
+    #[arg(long, value_name = "PREFIX", value_parser = NonEmptyStringValueParser::new())]
+    prefix: Vec<String>,
+    /// They leave out this channel or conversation, and all below NAME/. It can be repeated
+    #[arg(long, value_name = "NAME", value_parser = NonEmptyStringValueParser::new())]
+    channel: Vec<String>,
+    /// Only in this topic. Without --prefix and --channel, they leave out all of its channels. It can be repeated [default: all topics]
+    #[arg(long, value_name = "TOPIC", value_parser = NonEmptyStringValueParser::new())]
+    topic: Vec<String>,
+}
+
+impl ErasedNames {
+    pub fn is_empty(&self) -> bool {
+        self.prefix.is_empty() && self.channel.is_empty() && self.topic.is_empty()
+    }
+
+    pub fn require(self) -> Result<Names> {
+        ensure!(
+            !self.is_empty(),
+            "name what restores of the earlier backups must leave out, with --prefix, --channel or --topic. An archive can't \
+             tell a deleted channel from a lost one. Nothing has been erased"
+        );
+        Ok(Names { prefixes: self.prefix, channels: self.channel, topics: self.topic })
     }
 }
 

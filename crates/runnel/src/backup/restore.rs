@@ -5,6 +5,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, bail, ensure};
 use runnel_archive::format::{Manifest, Plan};
 use runnel_archive::{Archive, Catalog, Damage, RestoreOptions, State, now};
+use runnel_cluster::control::salvage::{GENERATION, MAX_EXACT};
 use runnel_proto::wire::Member;
 
 use super::{KeyFile, contents, warn_of_gaps};
@@ -25,7 +26,7 @@ pub struct RestoreArgs {
     #[arg(long, value_name = "HOST:PORT", default_value = DEFAULT_LISTEN)]
     address: String,
     /// What `runnel restore plan` has printed. Without it, the new cluster has only this node
-    #[arg(long, value_name = "NAME", conflicts_with_all = ["backup", "replace", "as_copy", "accept_data_loss", "prefix", "undelete", "bucket"])]
+    #[arg(long, value_name = "NAME", conflicts_with_all = ["backup", "replace", "as_copy", "accept_data_loss", "prefix", "undelete", "unerase", "above", "bucket"])]
     plan: Option<String>,
 }
 
@@ -55,18 +56,24 @@ struct Choice {
     /// Which of its backups [default: the newest]
     #[arg(long, value_name = "NAME")]
     backup: Option<String>,
-    /// Found a cluster that takes the original's place. The original's nodes STOP FOR GOOD when they meet it
-    #[arg(long, conflicts_with_all = ["as_copy", "prefix"])]
-    replace: bool,
+    /// Found a cluster that takes the place of the one in service, which has this id. Its nodes STOP FOR GOOD when they meet it
+    #[arg(long, value_name = "CLUSTER_ID", num_args = 0..=1, value_delimiter = ',', value_parser = runnel_proto::parse_cluster_id, conflicts_with_all = ["as_copy", "prefix"])]
+    replace: Option<Vec<u64>>,
+    /// The highest life or fencing token of a replaced cluster that has no backup in this archive
+    #[arg(long, value_name = "NUMBER", value_parser = clap::value_parser!(u64).range(..MAX_EXACT - 8 * GENERATION))]
+    above: Option<u64>,
     /// Found a cluster that runs beside the original, as for a drill
     #[arg(long)]
     as_copy: bool,
     /// Restore only the channels whose names start so, in all topics. This founds a copy
     #[arg(long, value_name = "PREFIX", value_parser = clap::builder::NonEmptyStringValueParser::new())]
     prefix: Option<String>,
-    /// Also restore the channels that later backups show to have been deleted, unless `cluster erase` has erased them
+    /// Accept a backup that is not the newest. Channels that have been deleted since return, unless an erasure has named them
     #[arg(long)]
     undelete: bool,
+    /// Accept that the channels of an erasure return whose names the archive does not know
+    #[arg(long)]
+    unerase: bool,
     /// Restore what there is of a backup that is incomplete or damaged
     #[arg(long)]
     accept_data_loss: bool,
@@ -113,14 +120,20 @@ impl Choice {
 
         let archive = self.archive()?;
         ensure!(
-            self.replace || self.as_copy || self.prefix.is_some(),
-            "say what the restored cluster is for. With --replace it takes the original's place, whose nodes stop for good \
+            self.replace.is_some() || self.as_copy || self.prefix.is_some(),
+            "say what the restored cluster is for. With --replace CLUSTER_ID it takes that cluster's place, whose nodes stop for good \
              when they meet it. With --as-copy it runs beside the original, as for a drill"
         );
         let catalog = Catalog::read(&archive)?;
         let backup = self.backup.clone().map_or_else(|| newest(&archive, &catalog), Ok)?;
         let (state, mut manifest) = (catalog.since(&backup)?[0].state, archive.manifest(&backup)?);
         note!("backup {backup}\n{}", contents(&manifest));
+        ensure!(
+            self.replace.as_ref().is_none_or(|ids| !ids.is_empty()),
+            "--replace needs the id of the cluster that was last in service, as `runnel cluster status` or its last restore has \
+             shown it. That is this backup's, {:016x}, unless a restore has come since",
+            manifest.cluster.id
+        );
         if state == State::Outdated {
             note!("warning: an earlier backup has a later state than this one.");
         }
@@ -132,7 +145,9 @@ impl Choice {
         );
         let prefix = self.prefix.clone().unwrap_or_default();
         let options = RestoreOptions {
-            is_copy: self.as_copy,
+            replaces: self.replace.clone().unwrap_or_default(),
+            above: self.above,
+            unerase: self.unerase,
             prefix,
             undelete: self.undelete,
             bucket: self.bucket.clone(),
@@ -140,14 +155,11 @@ impl Choice {
             lost_blocks: damage.lost_blocks,
         };
         let plan = runnel_archive::plan(&archive, &backup, founders, options, now())?;
-        match plan.later_backups.iter().max() {
-            Some(later) if self.undelete => {
-                note!("Channels that were erased before backup {later} are left out.")
-            }
-            Some(later) => note!(
-                "Channels that had been deleted by backup {later} are left out, unless you add --undelete."
-            ),
-            None => {}
+        if !plan.erasures.is_empty() {
+            note!("The channels that later erasures have named are left out.");
+        }
+        for backup in &plan.undone_erasures {
+            note!("warning: what was erased at backup {backup} RETURNS.");
         }
         if !plan.is_copy {
             let ids = Vec::from_iter(plan.cluster.replaced_ids.iter().map(|id| format!("{id:016x}")));

@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use bytesize::ByteSize;
+use runnel_archive::format::Names;
 use runnel_archive::{Archive, BackupOptions, Error, Location, Progress, RunningCluster, Taken, now};
 use runnel_client::{Builder, Client, Failure};
 
@@ -73,27 +74,18 @@ pub fn run(args: Args, connection: &Connection) -> Result<ExitCode> {
     Ok(ExitCode::SUCCESS)
 }
 
-/// Takes the backup by which restores know what `runnel cluster erase` has erased. Says why that is not enough, if it is not.
-pub fn record_erasure(location: &Location, client: Builder) -> Result<Option<String>> {
+/// Takes a backup, which has what is left of the named channels, and then takes those out of all earlier ones.
+pub fn record_erasure(location: &Location, client: Builder, names: Names) -> Result<()> {
     let options = BackupOptions { is_full: false, follows_erasure: true };
     let patience = units::parse_finite_duration(DEFAULT_PATIENCE)?;
     let taken = back_up_cluster(|| Archive::open(location), client, options, DEFAULT_STREAMS, patience)?;
-    let beyond = runnel_archive::backups_beyond_erasure(&Archive::open(location)?, &taken.name)?;
-    if !beyond.is_empty() {
-        return Ok(Some(format!(
-            "a restore of these backups in {} may still bring back deleted channels: {}. They have channels that the cluster \
-             may have lost instead, by a salvage, a restore or folders that were put back, or they are damaged. Take from them \
-             what you need, and then remove them with `runnel backup prune`",
-            location.path.display(),
-            beyond.join(", ")
-        )));
-    }
+    runnel_archive::record_erasure(&Archive::open(location)?, &taken.name, names)?;
     note!(
-        "After backup {}, no restore from {} brings back what has been deleted.",
-        taken.name,
-        location.path.display()
+        "Restores from {} leave the named channels out of every backup before {}, which has what the cluster has now.",
+        location.path.display(),
+        taken.name
     );
-    Ok(None)
+    Ok(())
 }
 
 /// The archive is opened only once the cluster has answered, so that a mistaken address creates no folder.

@@ -1,4 +1,4 @@
-//! `runnel backup list`, `verify` and `prune`, which need only the archive.
+//! `runnel backup list`, `verify`, `prune` and `name-erased`, which need only the archive.
 
 use std::path::PathBuf;
 use std::time::Duration;
@@ -8,7 +8,7 @@ use bytesize::ByteSize;
 use runnel_archive::{Archive, Catalog, Error, Listed, Retention, State, now};
 use serde_json::json;
 
-use super::{KeyFile, contents, to_json, warn_of_gaps};
+use super::{ErasedNames, KeyFile, contents, to_json, warn_of_gaps};
 use crate::calls::Connection;
 use crate::units;
 
@@ -39,6 +39,16 @@ pub enum Command {
         #[arg(long)]
         dry_run: bool,
     },
+    /// Name the channels of an erasure that has not recorded them, so that the backups before it can be restored
+    NameErased {
+        #[command(flatten)]
+        place: Place,
+        /// The backup that was taken for the erasure, which a refused restore names
+        #[arg(long, value_name = "NAME")]
+        backup: String,
+        #[command(flatten)]
+        names: ErasedNames,
+    },
 }
 
 #[derive(Debug, clap::Args)]
@@ -60,6 +70,11 @@ pub fn run(command: Command, output: &Connection) -> Result<()> {
     match command {
         Command::List(place) => list(&place.open()?, output),
         Command::Verify { place, backup } => verify(&place.open()?, backup, output),
+        Command::NameErased { place, backup, names } => {
+            runnel_archive::record_erasure(&place.open()?, &backup, names.require()?)?;
+            let text = format!("Restores leave the named channels out of every backup before {backup}.");
+            output.answer(text, json!({ "outcome": "ok", "backup": backup }))
+        }
         Command::Prune { place, keep_last, keep_within, dry_run } => {
             let since = keep_within.map_or(u64::MAX, |span| now().saturating_sub(span.as_millis() as u64));
             prune(&place.open()?, Retention { last: keep_last.unwrap_or(0), since }, dry_run, output)
@@ -115,7 +130,7 @@ fn verify(archive: &Archive, backup: Option<String>, output: &Connection) -> Res
     if let Some((id, path)) = archive.plans()?.damaged.first() {
         bail!(
             "backup {name} is intact and can be restored, but the plan {} is damaged. Remove that file once cluster {id:016x} \
-             is gone, or the backups from before it have been pruned",
+             is gone, or has a backup here",
             path.display()
         );
     }

@@ -3,7 +3,8 @@
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, bail};
+use anyhow::{Result, bail, ensure};
+use runnel_archive::format::Names;
 use runnel_client::wire::erasure_status::{Obstacle, Stage};
 use runnel_client::wire::{Cluster, ErasureStatus};
 use runnel_client::{Client, Member, Report, Survey};
@@ -12,7 +13,7 @@ use serde_json::{Value, json};
 
 use super::connection::Connection;
 use super::status;
-use crate::backup::{KeyFile, record_erasure};
+use crate::backup::{ErasedNames, KeyFile, record_erasure};
 use crate::output::{note, printable};
 use crate::{exit, units};
 
@@ -32,9 +33,11 @@ pub struct Args {
     /// Stop waiting after this long, with status 1. The nodes go on erasing
     #[arg(long, value_name = "DURATION", default_value = "6h", value_parser = units::parse_finite_duration)]
     timeout: Duration,
-    /// The cluster's archive of backups. A backup is added to it, after which no restore brings back what has been erased
+    /// The cluster's archive of backups. A backup is added to it, and restores of earlier ones leave out the channels that you name
     #[arg(long, value_name = "ARCHIVE")]
     archive: Vec<PathBuf>,
+    #[command(flatten)]
+    names: ErasedNames,
     #[command(flatten)]
     key: KeyFile,
     /// Erase only the nodes' files, although the cluster has backups
@@ -51,18 +54,23 @@ fn require_no_backups(cluster: &Cluster) -> Result<()> {
     };
     bail!(
         "{doubt}the cluster has backups, from which a restore would bring back what is erased now. Name their archive \
-         with --archive, or add --ignore-backups"
+         with --archive and the channels with --prefix or --channel, or add --ignore-backups"
     )
 }
 
 pub async fn erase(
-    Args { timeout, archive, key, ignore_backups }: Args,
+    Args { timeout, archive, names, key, ignore_backups }: Args,
     connection: &Connection,
 ) -> Result<()> {
-    let mut shortfalls = super::turns::compact_indexes(connection).await?;
+    ensure!(
+        names.is_empty() || !archive.is_empty(),
+        "--prefix, --channel and --topic say what to leave out of backups, and need --archive. They delete nothing"
+    );
+    let names = if archive.is_empty() { Names::default() } else { names.require()? };
+    let shortfalls = super::turns::compact_indexes(connection).await?;
     for archive in &archive {
-        let (location, client) = (key.locate(archive)?, connection.builder()?);
-        shortfalls.extend(tokio::task::spawn_blocking(move || record_erasure(&location, client)).await??);
+        let (location, client, names) = (key.locate(archive)?, connection.builder()?, names.clone());
+        tokio::task::spawn_blocking(move || record_erasure(&location, client, names)).await??;
     }
     let (began, mut cutoff) = (Instant::now(), 0);
     let check_for_backups = async |client: &Client| {

@@ -7,17 +7,20 @@
 //! of the others. If it is interrupted, running it again finishes that.
 
 use std::collections::BTreeMap;
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, bail};
+use anyhow::{Context, Result, bail};
 use futures_util::future::join_all;
+use runnel_archive::Archive;
 use runnel_client::{Cluster, Code, Error, Failure, Member, NodeId, NodeState, NodeStatus, ReplicaRole};
 use runnel_cluster::control::salvage::{self, FORGOTTEN, Losses};
 use runnel_proto::wire::{Salvage, Source};
 use serde_json::json;
 
 use super::connection::Connection;
+use crate::backup::KeyFile;
 use crate::exit;
 use crate::output::note;
 
@@ -38,6 +41,14 @@ pub struct Args {
     /// Go ahead. Without this the command only says what it would do
     #[arg(long, value_name = "CLUSTER_ID")]
     accept_data_loss: Option<String>,
+    /// The cluster's archive of backups. The salvage is recorded in it, so that a restore gives out higher lives and fencing tokens
+    #[arg(long, value_name = "ARCHIVE")]
+    archive: Vec<PathBuf>,
+    #[command(flatten)]
+    key: KeyFile,
+    /// Record it in no archive, although the cluster has backups. Give --above to any restore before the next backup
+    #[arg(long, conflicts_with = "archive")]
+    ignore_backups: bool,
 }
 
 fn refusal(code: Code, message: String) -> anyhow::Error {
@@ -58,6 +69,14 @@ pub async fn salvage(args: Args, connection: &Connection) -> Result<()> {
     let doubted = salvage::doubted(&cluster, &survivors);
     explain(&cluster, &lost, &losses, &doubted, &survivors);
     check_consent(&args, &cluster)?;
+    if cluster.backed_up_at != 0 && args.archive.is_empty() && !args.ignore_backups {
+        let message = "nothing has been changed. The cluster has backups, whose restore must give out higher lives and fencing \
+                       tokens than this salvage. Name their archive with --archive, or add --ignore-backups";
+        return Err(refusal(Code::Unsafe, message.into()));
+    }
+    record(&args, &cluster, None)
+        .await
+        .context("nothing has been changed, since the salvage can't be recorded")?;
 
     let from_nothing = |shard| Source { shard, node: seat.node, disk: seat.disk };
     let channels = losses.shards.iter().filter(|(shard, _)| *shard != 0);
@@ -87,8 +106,26 @@ pub async fn salvage(args: Args, connection: &Connection) -> Result<()> {
             "the salvage has been ordered, but the node at {address} has failed; start it, and run this command again"
         )
     };
-    until_led(connection, &salvaged, &survivors).await?;
+    // The shards stand still until the survivors have the epoch, so that does not wait for an archive.
+    let (led, recorded) =
+        tokio::join!(until_led(connection, &salvaged, &survivors), record(&args, &cluster, Some(&salvaged)));
+    if let Err(error) = recorded {
+        note!(
+            "warning: a restore will need --above until the next backup, since the salvage's number is not recorded: {error}"
+        );
+    }
+    led?;
     connection.answer(DONE, json!({ "outcome": "ok", "lost": lost }))
+}
+
+/// See [`Archive::record_salvage`].
+async fn record(args: &Args, before: &Cluster, salvaged: Option<&Cluster>) -> Result<()> {
+    for archive in &args.archive {
+        let (location, before, salvaged) = (args.key.locate(archive)?, before.clone(), salvaged.cloned());
+        let write = move || Archive::open(&location)?.record_salvage(&before, salvaged.as_ref());
+        tokio::task::spawn_blocking(write).await??;
+    }
+    Ok(())
 }
 
 /// Hands an earlier salvage to the survivors that it has not reached.

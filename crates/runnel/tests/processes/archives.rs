@@ -8,6 +8,7 @@ use runnel_bench::cluster::disk;
 use serde_json::Value;
 use tempfile::tempdir;
 
+use crate::harness::backups::REPLACE;
 use crate::harness::bucket::{BUCKET, Bucket};
 use crate::harness::guarded::{Guarded, on_prefix};
 use crate::harness::program::{Ended, run, runnel};
@@ -107,7 +108,7 @@ async fn damage_is_found_and_neither_built_upon_nor_kept_in_the_place_of_a_good_
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_restore_leaves_out_what_was_erased_or_deleted_since_and_what_lacks_its_prefix() {
+async fn a_restore_leaves_out_only_what_an_erasure_has_named_and_what_lacks_its_prefix() {
     let (mut cluster, folder) = (Cluster::start(1), tempdir().unwrap());
     let (client, archive) = (cluster.client().await, folder.path());
     for name in ["alice/1", "alice/2", "bob/1", "bob/2", "carol/1", "dave/1"] {
@@ -117,7 +118,10 @@ async fn a_restore_leaves_out_what_was_erased_or_deleted_since_and_what_lacks_it
     cluster.run("channel purge alice/ --force").await.ok();
     client.send("alice/2", "somebody else's").await.unwrap();
     cluster.run("cluster erase").await.failed(1, "the cluster has backups");
-    cluster.run(&format!("cluster erase --archive '{}'", archive.display())).await.ok();
+    let erase = format!("cluster erase --archive '{}'", archive.display());
+    cluster.run(&erase).await.failed(1, "--prefix, --channel or --topic");
+    cluster.run("cluster erase --ignore-backups --prefix alice/").await.failed(1, "need --archive");
+    cluster.run(&format!("{erase} --prefix alice/")).await.ok();
     cluster.run("channel purge bob/ --force").await.ok();
     cluster.back_up(archive, "").await;
 
@@ -140,10 +144,7 @@ async fn a_restore_leaves_out_what_was_erased_or_deleted_since_and_what_lacks_it
     restore_first(&mut cluster, "--undelete --prefix bob/", &["bob/1", "bob/2"]).await;
     assert!(cluster.description().await.replaced_ids.is_empty(), "a part must not stop the whole");
     restore_first(&mut cluster, "--undelete", &["bob/1", "bob/2", "carol/1", "dave/1"]).await;
-    restore_first(&mut cluster, "", &["carol/1", "dave/1"]).await;
-    cluster.run("channel purge carol/ --force").await.ok();
-    cluster.back_up(archive, "").await;
-    restore_first(&mut cluster, "", &["dave/1"]).await;
+    cluster.plan_restore(archive, &format!("--backup {first}")).await.failed(1, "--undelete");
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -182,7 +183,7 @@ async fn encrypted_backups_in_a_bucket_are_taken_checked_pruned_and_restored() {
     assert_eq!(operate("backup list ARCHIVE --json").await.json()["messages"], 160);
     operate("backup verify ARCHIVE").await.ok();
     cluster.kill_all();
-    let plan = operate(&format!("restore plan --replace --from ARCHIVE --nodes {servers}")).await.ok();
+    let plan = operate(&format!("restore plan {REPLACE} --from ARCHIVE --nodes {servers}")).await.ok();
     for node in cluster.nodes() {
         let (address, data) = (cluster.address(node), cluster.folder(node));
         disk::wipe(&data).unwrap();

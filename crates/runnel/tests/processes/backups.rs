@@ -11,6 +11,7 @@ use runnel_bench::cluster::disk;
 use runnel_client::{Code, NodeId, Start};
 use tempfile::{TempDir, tempdir};
 
+use crate::harness::backups::{NAMED_ID, REPLACE};
 use crate::harness::backups::{back_up, restore_node};
 use crate::harness::program::{Ended, Running, run, runnel};
 use crate::harness::*;
@@ -38,7 +39,7 @@ async fn restore_and_verify(cluster: &mut Cluster, archive: &Path, ledger: &Ledg
 }
 
 async fn restore_one_node(archive: &Path, data: &Path, flags: &str) -> Ended {
-    run(runnel(&format!("restore --replace {flags} --from")).arg(archive).arg("--data").arg(data)).await
+    run(runnel(&format!("restore {REPLACE} {flags} --from")).arg(archive).arg("--data").arg(data)).await
 }
 
 /// All that anybody can tell of a folder's files.
@@ -88,7 +89,7 @@ async fn every_restored_replica_is_whole_and_the_cluster_goes_on_with_its_topics
     restore_and_verify(&mut cluster, archive.path(), &ledger).await;
     let (client, after) = (cluster.client().await, cluster.description().await);
     assert_ne!(after.id, before.id);
-    assert_eq!((&after.topics, &after.replaced_ids[..]), (&before.topics, &[before.id][..]));
+    assert_eq!((&after.topics, &after.replaced_ids[..]), (&before.topics, &[NAMED_ID, before.id][..]));
     for node in cluster.nodes() {
         cluster.led_by(node, async || ledger.verify(&client).await).await;
     }
@@ -264,7 +265,7 @@ async fn a_damaged_message_or_folder_is_made_up_for_by_another_replica_or_else_r
     let read = read_all(&cluster.client().await, "chat").await;
     assert_eq!(Vec::from_iter(read.iter().map(|message| message.body.clone())), bodies);
 
-    cluster.restore(archive.path(), &format!("--backup {incomplete} --accept-data-loss")).await;
+    cluster.restore(archive.path(), &format!("--backup {incomplete} --undelete --accept-data-loss")).await;
     cluster.start_all();
     let client = cluster.client().await;
     assert_refused(client.read("chat", Start::Oldest, 0).await, Code::Damaged);
@@ -310,7 +311,7 @@ async fn an_interrupted_backup_or_restore_is_not_taken_for_a_whole_one() {
     let bytes = fs::read(pack).unwrap();
     fs::remove_file(pack).unwrap();
     rustix::fs::mkfifoat(rustix::fs::CWD, pack, rustix::fs::Mode::RUSR).unwrap();
-    let mut command = runnel(&format!("restore --replace {address} --from"));
+    let mut command = runnel(&format!("restore {REPLACE} {address} --from"));
     let restoring = Running::start(command.arg(archive.path()).arg("--data").arg(&data));
     let is_kept = |file: &PathBuf| file.extension() == Some("kept".as_ref());
     until("some messages are restored", async || disk::files(&data).iter().any(is_kept)).await;
@@ -347,20 +348,20 @@ async fn a_plan_restores_each_node_once_and_replaces_every_earlier_plan_but_a_co
         let folder = runnel_store::Folder::lock(data.path().join(folder)).unwrap();
         folder.identity().unwrap().unwrap().cluster.unwrap()
     };
-    let first = plan("--replace").await;
+    let first = plan(REPLACE).await;
     let copy = plan("--as-copy").await;
     restore(&first, "a:1", "first").await.ok();
     restore(&first, "a:1", "again").await.failed(1, "has restored a:1 before");
     restore(&first, "d:1", "other").await.failed(1, "only at a:1, b:1, c:1");
     restore("0123", "a:1", "other").await.failed(1, "has no plan");
 
-    let second = plan("--replace --zones x,y,z").await;
+    let second = plan(&format!("--replace {first} --above 0 --zones x,y,z")).await;
     restore(&first, "b:1", "late").await.failed(1, &format!("replaced by plan {second}"));
     restore(&second, "b:1", "second").await.ok();
     restore(&copy, "b:1", "copy").await.ok();
     let [first, copy, second] = ["first", "copy", "second"].map(described);
-    assert_eq!((first.replaced_ids.len(), copy.replaced_ids.len(), second.replaced_ids.len()), (1, 0, 2));
-    assert!(second.replaced_ids.contains(&first.id) && second.replaced_ids.contains(&first.replaced_ids[0]));
+    assert_eq!((first.replaced_ids.len(), copy.replaced_ids.len(), second.replaced_ids.len()), (2, 0, 3));
+    assert!(first.replaced_ids.iter().chain([&first.id]).all(|id| second.replaced_ids.contains(id)));
     assert!(first.version < copy.version && copy.version < second.version);
     assert_eq!(second.members[1].zone, "y");
 }

@@ -8,6 +8,7 @@ use runnel_client::{Client, Code, Message, NodeId, Start};
 use rustix::process::Signal;
 use tempfile::tempdir;
 
+use crate::harness::backups::REPLACE;
 use crate::harness::bucket::{BUCKET, Bucket};
 use crate::harness::guarded::{Guarded, talk};
 use crate::harness::program::{Ended, run, runnel};
@@ -239,7 +240,7 @@ async fn a_change_in_a_pack_is_noticed_and_costs_backups_and_restores_only_its_e
         site.cluster.kill_all();
         disk::wipe(&data).unwrap();
         let restore =
-            format!("restore --replace --from {from} --address {address} --data {}", data.display());
+            format!("restore {REPLACE} --from {from} --address {address} --data {}", data.display());
         assert_eq!(site.operate(&restore).await.status, Some(1));
         site.operate(&format!("{restore} --accept-data-loss")).await.ok();
         site.cluster.start_all();
@@ -276,13 +277,13 @@ async fn a_backup_has_the_cold_history_and_no_cluster_s_prune_harms_another() {
     let intact = fs::read(&first_copies[0]).unwrap();
     fs::write(&first_copies[0], [&[!intact[0]], &intact[1..]].concat()).unwrap();
     site.operate(&format!("backup verify {from}")).await.failed(1, "fails its checksum");
-    site.operate(&format!("{restore} --replace")).await.failed(1, "fails its checksum");
+    site.operate(&format!("{restore} {REPLACE}")).await.failed(1, "fails its checksum");
     fs::write(&first_copies[0], intact).unwrap();
     site.operate(&format!("backup verify {from}")).await.ok();
 
     // A copy, then the original, then its replacement. Each empties its own folder of the bucket before the next starts.
     for flags in
-        [Some("--as-copy".to_owned()), None, Some(format!("--replace --bucket s3://{BUCKET}/elsewhere"))]
+        [Some("--as-copy".to_owned()), None, Some(format!("{REPLACE} --bucket s3://{BUCKET}/elsewhere"))]
     {
         match flags {
             Some(flags) => drop(site.operate(&format!("{restore} {flags}")).await.ok()),

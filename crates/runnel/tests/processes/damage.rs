@@ -8,6 +8,7 @@ use std::time::Duration;
 use runnel_bench::cluster::{Options, disk};
 use runnel_client::{Client, NodeId, NodeState, Start};
 
+use crate::harness::backups::REPLACE;
 use crate::harness::isolation::{Namespaces, isolated};
 use crate::harness::*;
 
@@ -308,7 +309,7 @@ async fn what_was_set_aside_can_be_backed_up_and_restored() {
     let (archive, data) = (cluster.root().join("archive"), cluster.root().join("restored"));
     program::run(program::runnel("backup --to").arg(&archive).args(places)).await.ok();
     let address = cluster.address(GOOD);
-    let mut restore = program::runnel(&format!("restore --replace --address {address} --from"));
+    let mut restore = program::runnel(&format!("restore {REPLACE} --address {address} --from"));
     program::run(restore.arg(archive).arg("--data").arg(&data)).await.ok();
     let _node =
         program::Running::start(program::runnel(&format!("serve --listen {address} --data")).arg(data));

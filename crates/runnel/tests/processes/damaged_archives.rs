@@ -61,7 +61,7 @@ async fn damage_costs_a_restore_only_the_messages_and_records_that_it_touches() 
     // Nobody has deleted the channels whose records were damaged.
     history.run("backup --to archive --wait 1m").await.failed(1, "is incomplete");
     fs::write(file_of("2-", "records"), records).unwrap();
-    history.restore(&format!("--backup {backup} --accept-data-loss")).await;
+    history.restore(&format!("--backup {backup} --undelete --accept-data-loss")).await;
     assert_eq!(history.channels().await.len(), 6);
 }
 
@@ -85,19 +85,17 @@ async fn a_prune_relies_only_on_a_backup_that_it_has_read() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_damaged_manifest_blocks_earlier_backups_only_until_the_next() {
+async fn a_later_backup_s_damage_hinders_no_restore() {
     let mut history = History::begin();
     history.send(&["chat", "deleted"], "hello").await;
     let first = history.back_up().await;
     history.run("channel delete deleted --force").await.ok();
     flip_first_bit(&history.file(&history.back_up().await, "manifest"));
-    assert_eq!(history.states().await, ["blocked", "damaged"]);
-    history.run(&format!("backup verify archive --backup {first}")).await.failed(1, "a later backup");
-    history.back_up().await;
-    history.run("backup prune archive --keep-last 3").await.ok();
-    assert_eq!(history.states().await, ["complete", "damaged", "complete"]);
-    history.restore(&format!("--backup {first}")).await;
-    assert_eq!(history.channels().await, ["chat"]);
+    fs::remove_file(history.file(&history.back_up().await, ".records")).unwrap();
+    assert_eq!(history.states().await, ["complete", "damaged", "damaged"]);
+    history.run(&format!("backup verify archive --backup {first}")).await.ok();
+    history.restore(&format!("--backup {first} --undelete")).await;
+    assert_eq!(history.channels().await, ["chat", "deleted"]);
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -141,7 +139,7 @@ async fn one_bad_bit_in_the_records_costs_no_channel_and_undoes_no_erasure() {
     history.send(&["chat", "erased"], "hello").await;
     let first = history.back_up().await;
     history.run("channel delete erased --force").await.ok();
-    history.run("cluster erase --archive archive").await.ok();
+    history.run("cluster erase --archive archive --channel erased").await.ok();
     let erasure = history.run("backup verify archive --json").await.json()["backup"].clone();
     flip_first_bit(&history.file(erasure.as_str().unwrap(), ".records"));
     history.run("backup verify archive").await.failed(1, "fails its checksum");
@@ -150,21 +148,6 @@ async fn one_bad_bit_in_the_records_costs_no_channel_and_undoes_no_erasure() {
         assert_eq!(history.channels().await, ["chat"]);
         assert_eq!(history.bodies("chat").await, ["hello"]);
     }
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn no_backup_is_called_complete_while_it_needs_a_later_one_s_lost_records() {
-    let history = History::begin();
-    history.send(&["chat"], "hello").await;
-    let first = history.back_up().await;
-    fs::remove_file(history.file(&history.back_up().await, ".records")).unwrap();
-    assert_eq!(history.states().await, ["blocked", "damaged"]);
-
-    let records = history.file(&history.back_up().await, ".records");
-    assert_eq!(history.states().await, ["complete", "damaged", "complete"]);
-    fs::write(&records, vec![0; fs::read(&records).unwrap().len()]).unwrap();
-    history.run(&format!("backup verify archive --backup {first}")).await.failed(1, "a later backup");
-    assert_eq!(history.states().await, ["blocked", "damaged", "damaged"]);
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -181,7 +164,7 @@ async fn an_unreadable_old_manifest_stops_only_what_needs_it() {
     }
     assert_eq!(run("backup list --json").await.json_lines()[0]["state"], "unreadable");
     run("backup prune --keep-last 3").await.failed(1, "can't be read");
-    run("cluster erase --archive").await.failed(1, &first);
+    run("cluster erase --channel chat --archive").await.ok();
     run("backup prune --keep-last 1").await.ok();
     assert_eq!(run("backup list --json").await.json()["state"], "complete");
 }

@@ -145,7 +145,7 @@ async fn a_second_restore_refuses_what_the_first_gave_out_unless_it_is_of_a_back
         cluster.kill_all();
         let taken = back_up(archive.path(), &cluster.folders()).await.ok();
         cluster.start_all();
-        format!("--backup {}", taken.split_whitespace().nth(1).unwrap())
+        format!("--undelete --backup {}", taken.split_whitespace().nth(1).unwrap())
     };
     let restore = async |cluster: &mut Cluster, backup: &str| {
         cluster.restore(archive.path(), backup).await;

@@ -122,7 +122,7 @@ async fn backups_of_five_nodes_under_load_and_faults_have_all_earlier_calls_and_
 
     let mut restored = Cluster::start(1);
     for (backup, steps) in backups {
-        restored.restore(archive.path(), &format!("--backup {}", backup["backup"])).await;
+        restored.restore(archive.path(), &format!("--undelete --backup {}", backup["backup"])).await;
         restored.start_all();
         let client = restored.client().await;
         join_all(chains.iter().zip(steps).map(|(chain, steps)| chain.verify(&client, steps))).await;
@@ -151,7 +151,7 @@ async fn backups_that_meet_splits_have_all_earlier_calls_and_no_call_without_its
     running.join_all().await;
 
     for (backup, steps) in backups {
-        cluster.restore(archive.path(), &format!("--backup {}", backup["backup"])).await;
+        cluster.restore(archive.path(), &format!("--undelete --backup {}", backup["backup"])).await;
         cluster.start_all();
         let client = cluster.client().await;
         join_all(chains.iter().zip(steps).map(|(chain, steps)| chain.verify(&client, steps))).await;

@@ -8,6 +8,7 @@ use runnel_bench::cluster::{disk, free_addresses};
 use runnel_client::{Client, Code, NodeId};
 
 use crate::alone::grow_and_roll_back;
+use crate::harness::backups::REPLACE;
 use crate::harness::backups::{back_up, restore_node};
 use crate::harness::disasters::*;
 use crate::harness::program::{Running, run, runnel};
@@ -187,7 +188,7 @@ async fn the_last_restore_wins_whether_its_backup_is_older_or_newer() {
     cluster.kill_all();
     let newer = name(back_up(&archive, &cluster.folders()).await.ok());
     let names = std::fs::read_dir(archive.join("backups")).unwrap().map(|it| it.unwrap().file_name());
-    let older = format!("--backup {}", names.min().unwrap().to_str().unwrap());
+    let older = format!("--undelete --backup {}", names.min().unwrap().to_str().unwrap());
 
     for (first, last, has_newer) in [(&older, &newer, true), (&newer, &older, false)] {
         cluster.restore(&archive, first).await;
@@ -242,7 +243,7 @@ async fn restore_a_single_node() -> (Cluster, Client, Ledger) {
     let archive = cluster.root().join("archive");
     back_up(&archive, &[cluster.folder(A)]).await.ok();
     disk::wipe(&cluster.folder(A)).unwrap();
-    let mut restore = runnel(&format!("restore --replace --address {} --from", cluster.address(A)));
+    let mut restore = runnel(&format!("restore {REPLACE} --address {} --from", cluster.address(A)));
     run(restore.arg(&archive).arg("--data").arg(cluster.folder(A))).await.ok();
     cluster.start_node(A).unwrap();
     cluster.vouch(A);

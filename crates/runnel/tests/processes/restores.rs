@@ -9,6 +9,7 @@ use runnel_client::{Code, Follow, FollowStart, Start};
 use rustix::process::Signal;
 
 use crate::clocks::libfaketime;
+use crate::harness::backups::REPLACE;
 use crate::harness::backups::restore_node;
 use crate::harness::history::History;
 use crate::harness::lying_store::{ARCHIVE, Lie, LyingStore};
@@ -23,9 +24,10 @@ async fn a_restore_replaces_a_cluster_only_when_asked_to_and_says_so() {
     for words in ["restore --data restored", "restore plan --nodes a:1"] {
         history.run(&format!("{words} --from archive")).await.failed(1, "--replace");
     }
-    assert!(!history.archive.join("plans").exists());
-    let restored = history.run("restore --replace --data restored --from archive").await;
     let (id, nodes) = (history.cluster.description().await.id, history.cluster.servers());
+    history.run("restore --replace --data restored --from archive").await.failed(1, &format!("{id:016x}"));
+    assert!(!history.archive.join("plans").exists());
+    let restored = history.run(&format!("restore --replace {id:016x} --data restored --from archive")).await;
     assert!(
         restored.stderr.contains(&format!("REPLACES cluster {id:016x}, whose nodes were at {nodes}")),
         "{restored:?}"
@@ -56,7 +58,7 @@ async fn a_plan_works_only_in_its_own_archive_and_only_until_an_erasure() {
     restore("a", "copied").await.failed(1, "another copy of this archive");
     std::os::unix::fs::symlink(&history.archive, history.place.path().join("mounted")).unwrap();
     restore("a", "mounted").await.ok();
-    history.run("cluster erase --archive archive").await.ok();
+    history.run("cluster erase --archive archive --prefix alice/").await.ok();
     restore("b", "archive").await.failed(1, "what was erased");
 }
 
@@ -65,7 +67,7 @@ async fn the_plan_of_a_part_goes_with_its_backup_since_its_prefix_may_be_a_name(
     let history = History::begin();
     history.back_up().await;
     history.run("restore --prefix alice/ --data part --from archive").await.ok();
-    let replacing = history.run("restore plan --replace --nodes a:1 --from archive").await.ok();
+    let replacing = history.run(&format!("restore plan {REPLACE} --nodes a:1 --from archive")).await.ok();
     history.back_up().await;
     history.run("backup prune archive --keep-last 1").await.ok();
     let plans = history.archive.join("plans");
@@ -98,7 +100,7 @@ async fn a_backup_of_folders_hides_its_temporary_files_and_removes_them_when_it_
 }
 
 async fn plan_under_clock(history: &History, offset: &str) -> String {
-    let mut command = runnel(&format!("restore plan --replace --nodes {} --from", history.cluster.servers()));
+    let mut command = runnel(&format!("restore plan {REPLACE} --nodes {} --from", history.cluster.servers()));
     command.env("LD_PRELOAD", libfaketime()).env("FAKETIME", offset).env("NO_FAKE_STAT", "1");
     command.env("FAKETIME_DONT_FAKE_MONOTONIC", "1").env("FAKETIME_FORCE_MONOTONIC_FIX", "0");
     run(command.arg(&history.archive)).await.ok()
@@ -123,7 +125,7 @@ async fn lives_and_fencing_tokens_rise_whatever_the_clock_of_the_machine_that_pl
     };
     history.back_up().await;
     for offset in ["-1h", "+30d", "+0"] {
-        salvage_from_the_first(&mut history).await;
+        salvage_from_the_first(&mut history, "--ignore-backups").await;
         let (before, plan) = (numbers(&history).await, plan_under_clock(&history, offset).await);
         restore_by(&mut history, &plan).await;
         let after = numbers(&history).await;

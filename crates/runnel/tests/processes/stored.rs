@@ -12,6 +12,7 @@ use runnel_client::{Channel, Client};
 use serde_json::Value;
 use tempfile::TempDir;
 
+use crate::harness::backups::REPLACE;
 use crate::harness::bucket::Bucket;
 use crate::harness::isolation::isolated;
 use crate::harness::program::{Ended, Running, run, runnel};
@@ -206,7 +207,7 @@ async fn copied_folders_of_format_5_are_backed_up_and_restored() {
         let before = checksums(&root.path().join("7400"));
         command("backup --to archive 7400 7401 7402").await;
         assert!(checksums(&root.path().join("7400")) == before, "the old folder has changed");
-        let plan = command(&format!("restore plan --replace --from archive --nodes {JOIN}")).await;
+        let plan = command(&format!("restore plan {REPLACE} --from archive --nodes {JOIN}")).await;
         for port in PORTS {
             let node = format!("--address 127.0.0.1:{port} --data new/{port}");
             command(&format!("restore --from archive --plan {plan} {node}")).await;

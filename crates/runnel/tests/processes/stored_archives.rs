@@ -53,13 +53,20 @@ async fn archives_of_format_6_restore_whole_and_take_further_backups() {
             assert_restores(root, &format!("--plan {} --from {archive}", plan.display()), "answers.json")
                 .await;
             let listed = command(root, &format!("backup list --json {archive}")).await.json_lines();
-            assert_eq!(Vec::from_iter(listed.iter().map(|it| &it["state"])), ["complete"; 3]);
+            assert_eq!(
+                Vec::from_iter(listed.iter().map(|it| &it["state"])),
+                ["blocked", "blocked", "complete"]
+            );
+            restore_backup(root, &archive, 1).await.failed(1, "what was erased");
+            name_erased(root, &archive, 2).await;
             let before_erasure =
                 format!("--as-copy --undelete --backup {} --from {archive}", listed[1]["backup"]);
             assert_restores(root, &before_erasure, "answers.json").await;
 
             let node = serve(root, "data");
-            command(root, &format!("cluster erase --deadline 50s --archive {archive}")).await.ok();
+            command(root, &format!("cluster erase --prefix other/ --deadline 50s --archive {archive}"))
+                .await
+                .ok();
             drop(node);
             assert_restores(root, &before_erasure, "answers.json").await;
             command(root, &format!("backup prune --keep-last 1 {archive}")).await.ok();
@@ -108,16 +115,39 @@ async fn restore_backup(root: &Path, archive: &str, place: usize) -> Ended {
         .await
 }
 
+async fn name_erased(root: &Path, archive: &str, place: usize) {
+    let name = &listed(root, archive, "backup").await[place];
+    command(root, &format!("backup name-erased --backup {name} --prefix erased/ {archive}")).await.ok();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_erasure_of_format_7_is_undone_only_on_the_operator_s_word() {
+    isolated(async |_| {
+        let root = unpack("archives-7-34fe1255");
+        let root = root.path();
+        let names = listed(root, "plain", "backup").await;
+        restore_backup(root, "plain", 1).await.failed(1, &names[2]);
+        let flags = format!("--as-copy --undelete --backup {} --from plain", names[1]);
+        command(root, &format!("restore --unerase --data unerased {flags}")).await.ok();
+        let node = serve(root, "unerased");
+        assert_eq!(command(root, "read erased/1 --topic chat --raw --deadline 50s").await.ok(), "a secret\n");
+        drop(node);
+        name_erased(root, "plain", 2).await;
+        assert_restores(root, &flags, "answers.json").await;
+    })
+    .await;
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn an_erasure_of_format_6_holds_for_a_backup_that_a_restore_had_passed_over() {
     isolated(async |_| {
         let root = unpack(ERASURES);
         let root = root.path();
         restore_backup(root, "passed-over", 1).await.failed(1, "what was erased");
-        assert_eq!(listed(root, "passed-over", "state").await, ["complete", "blocked", "complete"]);
+        assert_eq!(listed(root, "passed-over", "state").await, ["blocked", "blocked", "complete"]);
+        name_erased(root, "passed-over", 2).await;
         let names = listed(root, "passed-over", "backup").await;
-        for flags in
-            [format!("--as-copy --backup {}", names[0]), format!("--prefix chat --backup {}", names[1])]
+        for flags in [format!("--as-copy --backup {}", names[0]), format!("--as-copy --backup {}", names[1])]
         {
             assert_restores(root, &format!("{flags} --undelete --from passed-over"), "answers.json").await;
         }

@@ -256,10 +256,7 @@ impl State {
                 }
             }
         }
-        if time > self.summary.time {
-            self.summary.time = time;
-            self.summary.note_landmark(entry.header.term, entry.header.index);
-        }
+        self.summary.time = self.summary.time.max(time);
         if self.summary.is_newly_restored && time != 0 {
             self.number_by_own_time();
         }

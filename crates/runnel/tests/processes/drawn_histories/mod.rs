@@ -17,7 +17,7 @@ use runnel_bench::cluster::disk;
 use crate::harness::disasters::{A, B, C};
 use crate::harness::program::Ended;
 use crate::harness::*;
-use model::{Channel, Channels, Model};
+use model::{Channels, Model};
 use site::{Fault, Site};
 
 const STEPS: usize = 24;
@@ -61,7 +61,6 @@ const WEIGHTS: [(Step, u32); 14] = [
 /// The nodes' folders as they once were.
 struct Copied {
     channels: Channels,
-    deleted: Vec<Channel>,
     /// No restore or salvage has come since.
     is_of_this_cluster: bool,
     /// How many ancestors the model had then, unless the cluster has gone back since.
@@ -75,7 +74,7 @@ struct Run {
     copied: Option<Copied>,
     /// The folders have been put back, and no online backup has shown the archive that they count.
     may_seem_old: bool,
-    /// The backups that the last check has restored without flags.
+    /// The backups that the last check has restored.
     restorable: Vec<String>,
 }
 
@@ -86,7 +85,7 @@ impl Run {
             match (self.random.random_range(0..10), self.model.live.get_mut(name)) {
                 (0..4, Some(_)) => {
                     self.site.call(&format!("channel delete {name} --force")).await;
-                    self.model.delete(name);
+                    self.model.live.remove(name);
                 }
                 (4, Some(channel)) => {
                     self.site.call(&format!("channel suspend {name} --for 1d")).await;
@@ -119,33 +118,36 @@ impl Run {
     }
 
     /// Runs a command that backs up the running cluster.
-    async fn back_up_with(&mut self, words: &str, fault: Option<Fault>) -> Ended {
+    async fn back_up_with(&mut self, words: &str, fault: Option<Fault>) -> (Ended, Option<String>) {
         let ended = self.site.run_with(&format!("{words} ARCHIVE --deadline 55s"), fault).await;
-        if let Some(name) = self.added_by(&ended).await {
-            self.model.add_backup_of_cluster(name).follows_erasure = words.contains("erase");
+        let added = self.added_by(&ended).await;
+        if let Some(name) = &added {
+            self.model.add_backup_of_cluster(name.clone());
             self.may_seem_old = false;
         }
-        ended
+        (ended, added)
     }
 
     async fn back_up(&mut self) {
         let fault = self.fault(&["PUT", "PUT", "GET"]);
-        let ended = self.back_up_with("backup --to", fault).await;
+        let (ended, _) = self.back_up_with("backup --to", fault).await;
         assert!(ended.status == Some(0) || fault.is_some(), "a backup has failed without a fault");
     }
 
     async fn erase(&mut self) {
         let fault = self.fault(&["PUT", "GET"]);
-        let ended = self.back_up_with("cluster erase --archive", fault).await;
-        if ended.status == Some(0) {
-            self.model.erase();
+        let channel = *NAMES.choose(&mut self.random).unwrap();
+        let (ended, added) =
+            self.back_up_with(&format!("cluster erase --channel {channel} --archive"), fault).await;
+        assert!(ended.status == Some(0) || fault.is_some(), "an erasure has failed without a cause");
+        let Some(own) = added else { return };
+        if ended.status != Some(0) {
+            self.site
+                .run(&format!("backup name-erased ARCHIVE --backup {own} --channel {channel}"))
+                .await
+                .ok();
         }
-        let is_in_doubt = (self.model.has_gone_back || self.model.has_damage)
-            && ended.stderr.contains("may still bring back");
-        assert!(
-            ended.status == Some(0) || fault.is_some() || is_in_doubt,
-            "an erasure has failed without a cause"
-        );
+        self.model.erase(&own, channel);
     }
 
     /// With three nodes, one is behind, and its folder may be the only one that is given.
@@ -180,7 +182,7 @@ impl Run {
         let ended = self.site.run(&format!("backup --to ARCHIVE{folders}")).await;
         if let Some(name) = self.added_by(&ended).await {
             assert!(!is_older, "older folders have become the newest backup");
-            self.model.add_backup(name, copied.channels.clone(), copied.deleted.clone());
+            self.model.add_backup(name, copied.channels.clone());
         }
     }
 
@@ -247,7 +249,7 @@ impl Run {
         let Some(backup) = self.restorable.last() else { return };
         let site = &self.site;
         let plan = site
-            .run(&format!("restore plan --as-copy --nodes a:1 --backup {backup} --from ARCHIVE"))
+            .run(&format!("restore plan --as-copy --undelete --nodes a:1 --backup {backup} --from ARCHIVE"))
             .await
             .ok();
         let (plan, has_copy) = (plan.trim(), self.random.random_bool(0.3));
@@ -267,8 +269,8 @@ impl Run {
         assert_eq!(site.run(&again).await.status, Some(1), "a plan has restored a node twice");
     }
 
-    fn go_back(&mut self, channels: Channels, deleted: Vec<Channel>, is_same_cluster: bool) {
-        self.model.go_back(channels, deleted, !is_same_cluster);
+    fn go_back(&mut self, channels: Channels, is_same_cluster: bool) {
+        self.model.go_back(channels, !is_same_cluster);
         self.may_seem_old = is_same_cluster;
         if let Some(copied) = &mut self.copied {
             copied.is_of_this_cluster &= is_same_cluster;
@@ -278,17 +280,16 @@ impl Run {
 
     async fn restore(&mut self) {
         let Some(backup) = self.restorable.choose(&mut self.random) else { return };
-        self.site.replace(backup).await;
+        self.site.replace(backup, self.model.highest_life()).await;
         let found = self.site.read_channels(&self.site.cluster.servers()).await;
-        self.model.check(backup, &found, false, &self.site.complete().await);
-        let deleted = self.model.deleted_in_restore(backup, &found);
-        self.go_back(found, deleted, false);
+        self.model.check(backup, &found);
+        self.go_back(found, false);
     }
 
     /// One node misses some calls and a backup, and the other two then lose their disks.
     async fn salvage(&mut self) {
         self.site.call("cluster wait").await;
-        let (survivor, deleted) = (self.model.live.clone(), self.model.deleted.clone());
+        let survivor = self.model.live.clone();
         self.site.cluster.kill(A).unwrap();
         self.make_calls().await;
         self.back_up().await;
@@ -303,8 +304,10 @@ impl Run {
         let salvage = async || {
             let offer = self.site.run("cluster salvage").await.stderr;
             let id = offer.split_once("--accept-data-loss ")?.1.split_whitespace().next()?;
-            let ended =
-                self.site.run(&format!("cluster salvage --accept-data-loss {id} --deadline 55s")).await;
+            let ended = self
+                .site
+                .run(&format!("cluster salvage --accept-data-loss {id} --archive ARCHIVE --deadline 55s"))
+                .await;
             (ended.status != Some(disasters::REFUSED)).then_some(ended)
         };
         until_some("the salvage is accepted", salvage).await.ok();
@@ -312,7 +315,7 @@ impl Run {
         self.site.call("cluster wait").await;
         let found = self.site.read_channels(&self.site.cluster.servers()).await;
         assert_eq!(found, survivor, "a salvage has not left what its one copy had");
-        self.go_back(found, deleted, false);
+        self.go_back(found, false);
     }
 
     /// Copies the nodes' folders while they are down, or puts the copies back.
@@ -363,17 +366,12 @@ impl Run {
             Step::CopyFolders => {
                 self.copy_folders(false);
                 let (channels, ancestors) = (self.model.live.clone(), Some(self.model.ancestors.len()));
-                self.copied = Some(Copied {
-                    channels,
-                    deleted: self.model.deleted.clone(),
-                    is_of_this_cluster: true,
-                    ancestors,
-                });
+                self.copied = Some(Copied { channels, is_of_this_cluster: true, ancestors });
             }
             Step::PutFoldersBack => {
                 self.copy_folders(true);
-                let Copied { channels, deleted, .. } = self.copied.as_ref().unwrap();
-                self.go_back(channels.clone(), deleted.clone(), true);
+                let Copied { channels, .. } = self.copied.as_ref().unwrap();
+                self.go_back(channels.clone(), true);
             }
         }
         if self.site.files() != before {
@@ -390,29 +388,19 @@ impl Run {
                 state == "complete" || state == "incomplete" && self.model.backups[name].may_be_incomplete;
             assert!(is_expected || self.model.has_damage, "{name} is {state} without damage");
         }
-        let (site, model, complete) = (&self.site, &self.model, &complete);
-        let restore = async |name: &String, undelete: bool| {
-            match site
-                .restore_copy(&format!("--backup {name} {}", if undelete { "--undelete" } else { "" }))
-                .await
-            {
-                Ok(found) => model.check(name, &found, undelete, complete),
+        let (site, model) = (&self.site, &self.model);
+        let restore = async |name: &String| {
+            match site.restore_copy(&format!("--backup {name} --undelete")).await {
+                Ok(found) => model.check(name, &found),
                 Err(ended) => {
-                    let lacks_erasure =
-                        undelete && model.has_damage && ended.stderr.contains("a later backup");
-                    assert!(
-                        model.backups[name].is_suspect || lacks_erasure,
-                        "{name} is complete, and does not restore"
-                    );
+                    assert!(model.backups[name].is_suspect, "{name} is complete, and does not restore");
                     ended.failed(1, "damaged");
                     return None;
                 }
             }
             Some(name.clone())
         };
-        self.restorable =
-            join_all(complete.iter().map(|it| restore(it, false))).await.into_iter().flatten().collect();
-        join_all(complete.iter().map(|it| restore(it, true))).await;
+        self.restorable = join_all(complete.iter().map(restore)).await.into_iter().flatten().collect();
     }
 }
 
@@ -423,7 +411,7 @@ async fn draw_and_check(seed: u64) {
     let (model, random) = (Model::default(), StdRng::seed_from_u64(seed));
     let mut run = Run { site, model, random, copied: None, may_seem_old: false, restorable: Vec::new() };
     run.make_calls().await;
-    run.back_up_with("backup --to", None).await.ok();
+    run.back_up_with("backup --to", None).await.0.ok();
     // Shards are copied side by side, so timing decides which file a fault strikes. That must not change later draws.
     let (mut randoms, mut taken) =
         ((1_u64..).map(|step| StdRng::seed_from_u64(seed ^ (step << 32))), Vec::new());

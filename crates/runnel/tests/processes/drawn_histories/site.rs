@@ -176,14 +176,17 @@ impl Site {
     }
 
     /// Restores a backup in the cluster's place.
-    pub async fn replace(&mut self, backup: &str) {
+    pub async fn replace(&mut self, backup: &str, highest_life: u64) {
+        let (id, nodes) = (self.cluster.description().await.id, self.cluster.servers());
         self.cluster.kill_all();
-        let has_flag = self.begin("restore --help").end().await.ok().contains("--replace");
-        let (purpose, nodes) = (if has_flag { "--replace" } else { "" }, self.cluster.servers());
-        let plan = self
-            .run(&format!("restore plan {purpose} --backup {backup} --nodes {nodes} --from ARCHIVE"))
-            .await
-            .ok();
+        let words = format!(
+            "restore plan --replace {id:016x} --undelete --backup {backup} --nodes {nodes} --from ARCHIVE"
+        );
+        let mut planned = self.run(&words).await;
+        if planned.stderr.contains("--above") {
+            planned = self.run(&format!("{words} --above {highest_life}")).await;
+        }
+        let plan = planned.ok();
         for node in self.cluster.nodes() {
             let (address, data) = (self.cluster.address(node), self.cluster.folder(node));
             disk::wipe(&data).unwrap();

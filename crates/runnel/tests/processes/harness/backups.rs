@@ -7,6 +7,11 @@ use runnel_bench::cluster::disk;
 use super::Cluster;
 use super::program::{Ended, Running, run, runnel};
 
+/// Flags that replace every cluster which the archive knows of, with or without a backup. `successions.rs` names real ids.
+pub const REPLACE: &str = "--replace 00000000000000ff --above 0";
+/// The id in those flags, which is no cluster's.
+pub const NAMED_ID: u64 = 0xff;
+
 /// Runs `runnel backup`.
 pub async fn back_up(archive: &Path, folders: &[PathBuf]) -> Ended {
     run(runnel("backup --to").arg(archive).args(folders)).await
@@ -30,8 +35,8 @@ impl Cluster {
 
     /// Runs `runnel restore plan` for this cluster's addresses, with further `flags`. Unless those ask for a copy, it replaces the cluster.
     pub async fn plan_restore(&self, archive: &Path, flags: &str) -> Ended {
-        let purpose =
-            if flags.contains("--as-copy") || flags.contains("--prefix") { "" } else { "--replace" };
+        let has_purpose = ["--as-copy", "--prefix", "--replace"].iter().any(|flag| flags.contains(flag));
+        let purpose = if has_purpose { "" } else { REPLACE };
         run(runnel(&format!("restore plan --nodes {} {purpose} {flags} --from", self.servers())).arg(archive))
             .await
     }

@@ -31,6 +31,11 @@ pub async fn operate(cluster: &Cluster, words: &str) -> Ended {
 
 /// Asks what a salvage would do, and then orders it. Gives what the operator was told.
 pub async fn salvage(cluster: &Cluster, lost: &[NodeId]) -> String {
+    salvage_with(cluster, lost, "--ignore-backups").await
+}
+
+/// The same with these flags for the cluster's backups.
+pub async fn salvage_with(cluster: &Cluster, lost: &[NodeId], flags: &str) -> String {
     let lost: String = lost.iter().map(|node| format!(" --lost {node}")).collect();
     let asked = async || {
         let told = operate(cluster, &format!("cluster salvage{lost}")).await;
@@ -39,7 +44,7 @@ pub async fn salvage(cluster: &Cluster, lost: &[NodeId]) -> String {
     let told = until_some("a salvage is offered", asked).await.failed(REFUSED, "nothing has been changed");
     let id = told.stderr.split_whitespace().nth_back(1).unwrap();
     let ordered = async || {
-        let ended = operate(cluster, &format!("cluster salvage{lost} --accept-data-loss {id}")).await;
+        let ended = operate(cluster, &format!("cluster salvage{lost} --accept-data-loss {id} {flags}")).await;
         (!ended.stderr.contains("was running a moment ago")).then_some(ended)
     };
     until_some("the lost nodes have been silent", ordered).await.ok();
