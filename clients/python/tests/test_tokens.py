@@ -219,16 +219,18 @@ async def test_only_a_token_with_consume_reads_steps_and_headers(
     await check()
 
 
+@pytest.mark.parametrize("header", ["runnel-private", "Runnel-Private"])
 async def test_all_readers_agree_on_a_conversation_with_a_private_message(
-    guarded: Cluster, clean_loop: None
+    header: str, guarded: Cluster, clean_loop: None
 ) -> None:
     async with client_of_turns(guarded, "ops --admin") as ops, client_of_turns(guarded, "ada --read") as ada:
-        turns, flag = await Turns.open(ops), {"runnel-private": ""}
+        turns, flag = await Turns.open(ops), {header: ""}
         await turns.send("c", "?", id="a")
         with pytest.raises(runnel.Refused, match="BAD_REQUEST"):
             await turns.send("c", "?", headers=flag)
         await ops.send("c", '{"type":"message","id":"b"}', topic="turns", headers=flag)
         assert await statuses(turns) == await statuses(Turns(ada, "turns")) == ["queued"]
+        assert (await ada.read("c", topic="turns")).messages[-1].body == b'{"type":"step"}'
 
 
 async def test_a_quota_delays_a_turn_s_records_and_repeats_nothing(

@@ -5,13 +5,14 @@ from __future__ import annotations
 import asyncio
 import contextlib
 import json
+import re
 import subprocess
 import time
 from collections.abc import AsyncIterator
 from typing import Any
 
 import pytest
-from cluster import PROGRAM, Cluster, until
+from cluster import PATIENCE, PROGRAM, Cluster, until
 from fastapi import FastAPI
 from turns_kit import Device, Gate, Spawn, echo, serving, statuses
 
@@ -19,6 +20,7 @@ import runnel
 from runnel._connection import Connection
 from runnel.turns import Busy, NotWaiting, Turn, Turns, TurnState
 from runnel.turns.fastapi import router
+from runnel.wire import runnel_pb2 as pb
 
 
 async def names_history(turn: Turn) -> AsyncIterator[str]:
@@ -202,9 +204,9 @@ async def test_conversations_that_no_library_has_sent_to_are_listed(
     async def has_both() -> bool:
         return await titles(turns) == [("ada/posted", "hello"), ("ada/old", "Question 0")]
 
+    await add_records(client, topic, {"entries": [], "complete": True}, name="ada/.conversations")
     await store_turns(client, topic, range(2), "ada/old")
-    assert (await titles(turns), await turns.reindex()) == ([("ada/old", "Question 0")], 1)
-    await until(lambda: is_marked_complete(client, topic))
+    assert (await titles(turns), await turns.reindex()) == ([], 1)
     spawn(turns.serve(echo))
     await client.send("ada/posted", '{"type": "message", "id": "a", "content": "hello"}', topic=topic)
     await until(has_both)
@@ -493,6 +495,20 @@ async def test_keep_tries_again_when_a_waiting_turn_is_stopped(
     await until(is_gone)
 
 
+async def test_an_earlier_release_s_trim_keeps_a_queue_that_has_outgrown_its_record(
+    client: runnel.Client, topic: str, turns: Turns, spawn: Spawn
+) -> None:
+    b, c = ({"seq": seq, "parent": id, "status": "queued", "size": 0} for seq, id in [(2, "a"), (3, "b")])
+    messages = ({"type": "message", "id": id, "content": id} for id in "abc")
+    life = await add_records(client, topic, *messages, {"type": "stop"}, {"type": "queue", "turns": [c]})
+    state = {"life": life, "seq": 4, "summary": {}, "turns": [b], "overflow": {"seqs": [5], "size": 0}}
+    await add_records(client, topic, {"type": "trim", "state": state})
+    spawn(turns.serve(echo))
+    await settle(client, topic)
+    # A trim reads from the earlier one's start.
+    assert await ids(turns) == ["b", "c"] and await turns.trim("c", 0) == 2
+
+
 async def test_a_trim_takes_the_answer_that_an_earlier_release_has_hidden(
     client: runnel.Client, topic: str, turns: Turns, spawn: Spawn
 ) -> None:
@@ -660,7 +676,8 @@ async def test_a_conversation_that_begins_during_its_folder_s_deletion_is_listed
     assert await titles(turns) == [("ada/new", "new")]
 
 
-async def is_marked_complete(client: runnel.Client, topic: str) -> bool:
+async def is_marked_by_a_list(client: runnel.Client, topic: str) -> bool:
+    await Turns(client, topic).list("ada/")
     with contextlib.suppress(runnel.Refused):
         return b'"complete":true' in await stored(client, topic, "ada/.conversations")
     return False
@@ -684,13 +701,75 @@ async def test_a_conversation_that_outlives_its_folder_s_index_is_listed(
     listed = await turns.list("ada/")
     assert [it["title"] for it in listed] == ["second"] * has_new_index + ["first"]
     assert listed[-1]["updated_at"] <= before[0]["updated_at"]
-    await until(lambda: is_marked_complete(client, topic))
+    await until(lambda: is_marked_by_a_list(client, topic))
     assert await turns.list("ada/") == listed
 
 
-async def test_a_quiet_folder_s_index_loses_an_expired_name(client: runnel.Client, topic: str) -> None:
+async def test_a_list_marks_no_other_index_than_it_has_checked(
+    client: runnel.Client, topic: str, turns: Turns, gate: Gate
+) -> None:
+    async def replace_index() -> None:
+        await client.delete("ada/.conversations", topic=topic)
+        await turns.send("ada/new", "new")
+
+    await turns.send("ada/old", "old")
+    gate.before(rb'"complete":true', replace_index)
+    await gate.turns.list("ada/")
+    await until(lambda: gate.passed)
+    # The same connection has carried the mark ahead of this.
+    assert await titles(gate.turns) == [("ada/new", "new"), ("ada/old", "old")]
+
+
+async def erase(cluster: Cluster) -> int:
+    command = [PROGRAM, "cluster", "erase", "--json"]
+    answer = await asyncio.to_thread(subprocess.check_output, command, env=cluster.environment())
+    return int(json.loads(answer)["erased_before"])
+
+
+async def test_an_erasure_takes_names_that_a_compaction_leaves(
+    cluster: Cluster, client: runnel.Client, topic: str, turns: Turns
+) -> None:
+    await client.admin.set_topic(topic, add_groups=["billing"])
+    for name in ("ada/kept", "ada/gone", "gone/1"):
+        await turns.send(name, "?")
+    await turns.rename("ada/kept", "Kept")
+    for name in ("ada/gone", "gone/1"):
+        await turns.delete(name)
+    await erase(cluster)
+    assert await titles(turns) == [("ada/kept", "Kept")]
+    await until(lambda: is_marked_by_a_list(client, topic))
+    assert b"gone" not in await stored(client, topic, "ada/.conversations")
+    assert not (await client.inspect("gone/.conversations", topic=topic)).exists
+
+
+async def test_an_erasure_claims_nothing_that_has_gone_since_its_compactions(
+    cluster: Cluster, client: runnel.Client, topic: str, turns: Turns
+) -> None:
+    for name in ("ada/kept", "ada/gone"):
+        await store_turns(client, topic, range(1), name)
+    await turns.reindex()
+    await client.delete("ada/gone", topic=topic, force=True)
+    erased_before = await erase(cluster)
+    [compaction] = (await client.follow("ada/.conversations", topic=topic)).messages
+    assert erased_before <= compaction.time_ms
+
+
+async def test_a_private_record_gives_no_title(client: runnel.Client, topic: str, turns: Turns) -> None:
+    # With a second group, a list looks for the title among the records.
+    await client.admin.set_topic(topic, add_groups=["billing"])
+    await client.send("ada/c", '{"type":"wake"}', topic=topic)
+    private = '{"type":"message","id":"a","content":"secret"}'
+    await client.send("ada/c", private, topic=topic, headers={"runnel-private": ""})
+    await turns.send("ada/c", "hello")
+    assert await titles(turns) == [("ada/c", "hello")]
+
+
+async def test_a_quiet_folder_s_index_loses_an_expired_name(
+    client: runnel.Client, topic: str, spawn: Spawn
+) -> None:
     async def is_clean() -> bool:
-        await turns.send("ada/kept", "?")
+        posted = {"type": "message", "id": str(time.time()), "content": "?"}
+        await add_records(client, topic, posted, name="ada/kept")
         await asyncio.sleep(0.5)
         return b"gone" not in await stored(client, topic, "ada/.conversations")
 
@@ -698,6 +777,7 @@ async def test_a_quiet_folder_s_index_loses_an_expired_name(client: runnel.Clien
     await store_turns(client, topic, range(1), "ada/gone")
     await turns.reindex()
     await client.delete("ada/gone", topic=topic, force=True)
+    spawn(turns.serve(echo))
     await until(is_clean)
     assert len(await turns.read("ada/kept")) < 50
 
@@ -750,3 +830,100 @@ async def test_a_posted_message_with_an_archived_id_is_no_new_turn(
             pass
         assert "3" not in [turn["id"] for turn in event["turns"]]
     assert (await turns.read("c", last=1))[0]["text"] == "598 599"
+
+
+async def test_a_posted_message_is_no_new_turn_although_a_trim_has_moved_its_archived_id(
+    client: runnel.Client, topic: str, turns: Turns, spawn: Spawn
+) -> None:
+    await store_turns(client, topic, range(600))
+    server = spawn(turns.serve(echo))
+    await settle(client, topic)
+    server.cancel()
+    await asyncio.wait([server])
+    await add_records(client, topic, *({"type": "message", "id": id, "content": "?"} for id in ("3", "new")))
+    await trim_all(turns, "c", left=2)
+    spawn(turns.serve(echo))
+    await settle(client, topic)
+    assert await ids(turns) == ["new"]
+
+
+async def test_a_trim_that_moves_the_archived_ids_under_a_worker_fails_no_turn(
+    client: runnel.Client,
+    topic: str,
+    turns: Turns,
+    spawn: Spawn,
+    gate: Gate,
+    caplog: pytest.LogCaptureFixture,
+) -> None:
+    await store_turns(client, topic, range(600))
+    server = spawn(turns.serve(echo))
+    await settle(client, topic)
+    server.cancel()
+    await asyncio.wait([server])
+    await add_records(client, topic, {"type": "wake"}, {"type": "message", "id": "new", "content": "?"})
+    # The worker commits the `wake` between loading the conversation and looking the id up.
+    end = (await client.inspect("c", topic=topic)).last
+    assert end is not None
+    commit = pb.Call(commit={"life": end.life, "seq": end.seq - 1}).SerializeToString()
+    gate.before(re.escape(commit), lambda: trim_all(turns, "c", left=1))
+    spawn(gate.turns.serve(echo, deadline=PATIENCE))
+    await settle(client, topic)
+    assert await ids(turns) == ["new"] and gate.passed and "NOT_HELD" not in caplog.text
+
+
+async def trim_and_copy(client: runnel.Client, topic: str, turns: Turns, older_than: float) -> None:
+    """Copies the records of `c`, as into a cluster that happens to give the channel the same life."""
+    assert await turns.trim("c", older_than) > 0
+    first, *rest = [json.loads(it.body) async for it in client.replay("c", topic=topic)]
+    life = await add_records(client, topic, first, name="copy")
+    for record in rest:
+        record.get("state", record)["life"] = life
+        if record["type"] in ("end", "ids"):
+            del record["life"]
+    await add_records(client, topic, *rest, name="copy")
+
+
+async def test_a_copy_of_a_trimmed_conversation_is_not_trimmed_again(
+    client: runnel.Client, topic: str, turns: Turns, spawn: Spawn
+) -> None:
+    spawn(turns.serve(echo))
+    await store_turns(client, topic, range(2))
+    await asyncio.sleep(1)
+    await store_turns(client, topic, range(2, 6))
+    await settle(client, topic)
+    kept = (await turns.read("c"))[2]
+    await trim_and_copy(client, topic, turns, time.time() - (kept["created_at"] or 0) / 1000 + 0.5)
+    assert await ids(turns, "copy") == await ids(turns)
+
+
+@pytest.mark.xfail(
+    strict=True, reason="only the trim's record, which names positions, has such a turn's message"
+)
+async def test_a_copy_has_the_turn_that_was_queued_at_a_trim_s_cut(
+    client: runnel.Client, topic: str, turns: Turns, spawn: Spawn
+) -> None:
+    async def answer(turn: Turn) -> AsyncIterator[str]:
+        await asyncio.sleep(turn.content)
+        yield "."
+
+    for id, seconds in {"a": 0, "b": 2}.items():
+        await turns.send("c", seconds, id=id)
+    server = spawn(turns.serve(answer))
+    await settle(client, topic)
+    server.cancel()
+    kept = (await turns.read("c"))[1]
+    await trim_and_copy(client, topic, turns, time.time() - (kept["ended_at"] or 0) / 1000 + 1.5)
+    assert await ids(turns, "copy") == ["b"]
+
+
+@pytest.mark.xfail(strict=True, reason="readers take the message for new until a worker has looked its id up")
+async def test_a_posted_message_with_an_archived_id_interrupts_nothing(
+    client: runnel.Client, topic: str, turns: Turns, spawn: Spawn
+) -> None:
+    await store_turns(client, topic, range(600))
+    spawn(turns.serve(echo))
+    await settle(client, topic)
+    await turns.send("c", "hang", id="new")
+    await add_records(client, topic, {"type": "message", "id": "3", "interrupt": True})
+    [new] = [turn for turn in await turns.read("c", last=2) if turn["id"] == "new"]
+    assert new["status"] != "interrupted" and not new["stopping"]

@@ -15,6 +15,17 @@ pub const TURNS_INDEX: &str = "/.conversations";
 /// A message with a header of this name is private: only a token with `consume` on its channel can read it.
 pub const PRIVATE_HEADER: &str = "runnel-private";
 
+/// Whether a header's name is [`PRIVATE_HEADER`]. Libraries for HTTP change the case of names, which must uncover nothing.
+pub fn is_private_header(name: &str) -> bool {
+    name.eq_ignore_ascii_case(PRIVATE_HEADER)
+}
+
+impl crate::wire::Message {
+    pub fn is_private(&self) -> bool {
+        self.headers.iter().any(|header| is_private_header(&header.name))
+    }
+}
+
 /// On the wire an empty topic or group stands for [`DEFAULT`].
 pub fn or_default(name: &[u8]) -> &[u8] {
     if name.is_empty() { DEFAULT.as_bytes() } else { name }

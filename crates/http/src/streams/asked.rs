@@ -60,6 +60,12 @@ impl Asked {
         if headers::FORK.iter().any(|&name| headers.contains_key(name)) {
             return Err(Problem::new(StatusCode::NOT_IMPLEMENTED, "forks are not supported"));
         }
+        // To ignore it would show every reader what its sender takes for private.
+        if headers.contains_key(name::PRIVATE_HEADER) {
+            return Err(Problem::bad_request(
+                "runnel-private is a header of a message, not of a request; POST the message with format=messages",
+            ));
+        }
         Ok(Asked { method, uri, headers, family, caller, exchange, topic, name, parameters })
     }
 

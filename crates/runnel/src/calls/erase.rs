@@ -67,7 +67,7 @@ pub async fn erase(
         "--prefix, --channel and --topic say what to leave out of backups, and need --archive. They delete nothing"
     );
     let names = if archive.is_empty() { Names::default() } else { names.require()? };
-    let shortfalls = super::turns::compact_indexes(connection).await?;
+    let (shortfalls, unlisted_before) = super::turns::compact_indexes(connection).await?;
     for archive in &archive {
         let (location, client, names) = (key.locate(archive)?, connection.builder()?, names.clone());
         tokio::task::spawn_blocking(move || record_erasure(&location, client, names)).await??;
@@ -103,6 +103,8 @@ pub async fn erase(
             if !shortfalls.is_empty() {
                 bail!("every node has erased what was deleted, but {}", shortfalls.join(". Also, "));
             }
+            // A conversation that has expired since then is still named in its folder's index.
+            let cutoff = cutoff.min(unlisted_before);
             let text = format!(
                 "Every node has erased what was deleted or had expired before {}.",
                 units::time(cutoff)

@@ -55,25 +55,27 @@ pub async fn delete_with_outputs(
     Ok(())
 }
 
-/// Takes the names of conversations that have gone out of their folders' indexes. Says in which topics some may be left.
-pub async fn compact_indexes(connection: &Connection) -> Result<Vec<String>> {
-    let mut shortfalls = Vec::new();
+/// Takes the names of conversations that have gone out of their folders' indexes. Says in which topics some may be
+/// left, and gives the time before which the others went.
+pub async fn compact_indexes(connection: &Connection) -> Result<(Vec<String>, u64)> {
+    let (mut shortfalls, mut gone_before) = (Vec::new(), u64::MAX);
     let compact = async |client: &Client| {
         let cluster = client.ready().await?;
         for topic in
             cluster.topics.iter().filter(|it| it.holds_turns && !cluster.is_named_for_outputs(&it.name))
         {
-            if let Err(failure) = client.turns(&topic.name, u64::MAX).ask("compact_indexes", "{}").await {
-                let topic = &topic.name;
-                shortfalls.push(format!(
+            let topic = &topic.name;
+            match client.turns(topic, u64::MAX).ask("compact_indexes", "{}").await {
+                Ok(began) => gone_before = gone_before.min(began.parse()?),
+                Err(failure) => shortfalls.push(format!(
                     "the lists of the topic {topic} may still have names of expired conversations: {failure}"
-                ));
+                )),
             }
         }
         Ok(())
     };
     connection.with_client(compact).await?;
-    Ok(shortfalls)
+    Ok((shortfalls, gone_before))
 }
 
 /// An output's name is its conversation's, a slash and a fencing token.

@@ -270,6 +270,7 @@ async fn bad_requests_are_refused_with_a_code_and_change_nothing() {
     refused(400, "BAD_REQUEST", post, &[JSON], &many.replace(']', ",]"));
     refused(415, "BAD_REQUEST", post, &[JSON, ("Content-Encoding", "gzip")], "2");
     refused(501, "BAD_REQUEST", "PUT /v1/stream/t", &[("Stream-Forked-From", "/v1/stream/s")], "");
+    refused(400, "BAD_REQUEST", "PUT /v1/stream/t", &[("Runnel-Private", "true")], "secret");
     // This caller sends all of its body before it looks for an answer.
     refused(413, "MESSAGE_TOO_LARGE", post, &[JSON], &huge);
     refused(501, "BAD_REQUEST", "PUT /v1/stream/__ds/subscriptions/a", &[JSON], &huge);

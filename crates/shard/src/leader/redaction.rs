@@ -8,7 +8,6 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use runnel_model::ids::ConnectionId;
 use runnel_proto::grants::Scope;
-use runnel_proto::name::PRIVATE_HEADER;
 use runnel_proto::wire::{Call, Message, call};
 use serde_json::value::RawValue;
 
@@ -56,13 +55,13 @@ impl Redaction {
         match self {
             Redaction::Nothing => {}
             Redaction::Private => {
-                for message in messages.iter_mut().filter(|message| is_private(message)) {
+                for message in messages.iter_mut().filter(|message| message.is_private()) {
                     (message.body, message.headers) = Default::default();
                 }
             }
             Redaction::Turns => {
                 for message in &mut messages {
-                    if is_private(message) || is_step(&message.body) {
+                    if message.is_private() || is_step(&message.body) {
                         message.body = Bytes::from_static(EMPTY_STEP);
                     }
                     message.headers.clear();
@@ -71,10 +70,6 @@ impl Redaction {
         }
         messages
     }
-}
-
-fn is_private(message: &Message) -> bool {
-    message.headers.iter().any(|header| header.name == PRIVATE_HEADER)
 }
 
 /// Disk formats 5 to 7 have no flag, and a copy of a conversation's bodies loses it. This finds a record's type as a

@@ -26,6 +26,7 @@ use runnel_proto::wire::{Append, ChannelInfo, Effects, Empty, Follow, effects, f
 use runnel_proto::{Code, Position};
 use serde::{Deserialize, Serialize};
 
+use super::removal::delete_channel;
 use super::writes::MAX_RACES;
 use super::{Conversation, GONE, Want, next_after};
 use crate::io::{outgoing, refused, unless};
@@ -178,11 +179,7 @@ pub async fn touch(before: &Conversation, title: Position, time: Option<u64>) {
     match add(&Topic { io, ..topic.clone() }, name, title, time).await {
         Ok(()) => {
             let (own, name) = (in_background(topic), name.clone());
-            let previous = transcript.summary.last_time;
-            topic.io.spawn(async move {
-                _ = unlist_if_gone(&own, &name).await;
-                _ = compact_if_old(&own, &name, previous).await;
-            });
+            topic.io.spawn(async move { _ = unlist_if_gone(&own, &name).await });
         }
         // Its worker lists it too, but behind an unfinished turn that may take days.
         Err(failure) if is_setback(&failure) && transcript.current().is_some() => {
@@ -215,8 +212,8 @@ async fn append(topic: &Topic, folder: &str, append: Append) -> Outcome<()> {
 }
 
 /// Takes expired names out of a folder that has few messages. Each conversation looks once in a period: `previous` is
-/// the time of its message before this one.
-async fn compact_if_old(topic: &Topic, name: &str, previous: u64) -> Outcome<()> {
+/// the time of its message before this one. Workers do this, since not every sender can.
+pub async fn compact_if_old(topic: &Topic, name: &str, previous: u64) -> Outcome<()> {
     let cluster = topic.io.cluster(Operation::Ready).await?;
     let period =
         cluster.topic(topic.name.as_bytes()).map_or(COMPACT_AFTER, |it| it.idle.clamp(1, COMPACT_AFTER));
@@ -282,19 +279,31 @@ async fn complete(topic: &Topic, folder: &str, index: &mut Index) -> Outcome<()>
         index.note(leaf.clone(), listing.title, (listing.time, 0));
     }
     if !index.entries.is_empty() {
-        let (own, folder) = (in_background(topic), folder.to_owned());
+        let (own, folder, end) = (in_background(topic), folder.to_owned(), index.end);
         // If this fails, the next list asks the shards again.
-        topic.io.spawn(async move { _ = store_completion(&own, &folder, missing).await });
+        topic.io.spawn(async move { _ = store_completion(&own, &folder, end, missing).await });
     }
     Ok(())
 }
 
-async fn store_completion(topic: &Topic, folder: &str, missing: Vec<(String, Listing)>) -> Outcome<()> {
+/// Marks only the index that was read through `end`, since another may lack what that one had.
+async fn store_completion(
+    topic: &Topic,
+    folder: &str,
+    end: Option<Position>,
+    missing: Vec<(String, Listing)>,
+) -> Outcome<()> {
     let writes = missing
         .into_iter()
         .map(|(leaf, listing)| async move { listing.write(topic, &format!("{folder}/{leaf}")).await });
     stream::iter(writes).buffer_unordered(AT_ONCE).try_collect::<()>().await?;
-    append(topic, folder, Append { mode: Mode::Existing.into(), ..committing(&[], true, None) }).await
+    let Some(Position { life: expected_life, .. }) = end else { return Ok(()) };
+    append(
+        topic,
+        folder,
+        Append { mode: Mode::Existing.into(), expected_life, ..committing(&[], true, None) },
+    )
+    .await
 }
 
 async fn exists(topic: &Topic, name: &str) -> Outcome<bool> {
@@ -336,7 +345,10 @@ async fn compact(topic: &Topic, folder: &str, mut found_gone: BTreeSet<String>) 
             return Ok(());
         }
         index.entries.retain(|leaf, _| !gone.contains(leaf));
-        if unless(GONE, replace(topic, folder, &index).await)?.is_none() {
+        if unless(&[Code::WrongPosition], unless(GONE, replace(topic, folder, &index).await))?
+            .flatten()
+            .is_none()
+        {
             return Ok(());
         }
         let more = absent(topic, folder, index.entries.into_keys().collect()).await?;
@@ -349,17 +361,33 @@ async fn compact(topic: &Topic, folder: &str, mut found_gone: BTreeSet<String>) 
 }
 
 /// Takes the names of expired and deleted conversations out of every index of the topic, so that they can be erased.
-pub async fn compact_all(topic: Topic) -> Outcome<()> {
+/// Gives the time at which it began, since it may miss what goes later.
+pub async fn compact_all(topic: Topic) -> Outcome<u64> {
+    let began = topic.io.inspect(topic.channel(TURNS_INDEX)).await.map(|info| info.time);
     let folder_of = |channel: ChannelInfo| {
         Some(str::from_utf8(&channel.name).ok()?.strip_suffix(TURNS_INDEX)?.to_owned())
     };
     let (topic, folders) = (&topic, topic.io.pick_channels(&topic.name, "", false, folder_of).await?);
-    let work = folders.into_iter().map(|folder| async move {
-        let leaves: BTreeSet<_> = read(topic, &folder).await?.entries.into_keys().collect();
-        if leaves.is_empty() { Ok(()) } else { compact(topic, &folder, leaves).await }
-    });
+    let work = folders.into_iter().map(|folder| async move { drop_absent_names(topic, &folder).await });
     // One folder's failure keeps no name in another.
-    stream::iter(work).buffer_unordered(AT_ONCE).fold(Ok(()), |all, one| ready(all.and(one))).await
+    stream::iter(work).buffer_unordered(AT_ONCE).fold(began, |all, one| ready(one.and(all))).await
+}
+
+/// An index that a compaction would leave with such names is deleted, and the next list rebuilds it. A full disk refuses
+/// a compaction, a trim spares what another group has yet to read, and an empty index still has its folder's name.
+async fn drop_absent_names(topic: &Topic, folder: &str) -> Outcome<()> {
+    let leaves: Vec<_> = read(topic, folder).await?.entries.into_keys().collect();
+    let (count, gone) = (leaves.len(), absent(topic, folder, leaves).await?);
+    if gone.len() < count {
+        if gone.is_empty() {
+            return Ok(());
+        }
+        unless(&[Code::DiskFull], compact(topic, folder, gone.clone()).await)?;
+        if !read(topic, folder).await?.entries.keys().any(|leaf| gone.contains(leaf)) {
+            return Ok(());
+        }
+    }
+    delete_channel(topic, topic.channel(&index_of(folder))).await
 }
 
 /// Appends the entries, and trims the records that they were read from.
@@ -382,7 +410,12 @@ async fn replace(
             .io
             .append(
                 topic.channel(&index_of(folder)),
-                Append { mode: Mode::Existing.into(), expected_generation: *generation, ..append },
+                Append {
+                    mode: Mode::Existing.into(),
+                    expected_life: end.unwrap_or_default().life,
+                    expected_generation: *generation,
+                    ..append
+                },
             )
             .await?;
         left = &left[count..];

@@ -38,6 +38,13 @@ pub enum Want {
     Before(Cursor, u64),
 }
 
+/// The ids that a checkpoint or a trim has put aside.
+pub(super) struct Archive {
+    pub ids: Hashes,
+    /// Their messages came before this record.
+    before: u64,
+}
+
 impl Want {
     fn is_met(self, transcript: &Transcript) -> bool {
         match self {
@@ -208,29 +215,40 @@ impl Conversation {
         Ok(self.record_at(seq).await?.as_ref().and_then(Checkpoint::find_in))
     }
 
-    /// The ids that are archived before a record, oldest first. It reads 5 kB for every 400 turns, all at once.
-    pub(super) async fn archives_before(&self, end: u64) -> Outcome<Vec<Hashes>> {
+    /// The archives that lie before a record, oldest ids first. It reads 5 kB for every 400 turns, all at once.
+    pub(super) async fn archives_before(&self, end: u64) -> Outcome<Vec<Archive>> {
         let seqs = self.transcript.summary.archives.iter().filter(|&&seq| seq < end);
         let reads: Vec<_> = seqs.map(|&seq| self.record_at(seq)).collect();
         let records = try_join_all(reads).await?;
-        let trimmed =
-            records.iter().flatten().filter_map(|it| Fields::of(str::from_utf8(&it.body).ok()?).get("ids"));
-        let later = records.iter().flatten().filter_map(Checkpoint::find_in).map(|it| it.summary.ids);
+        let trimmed = records.iter().flatten().filter_map(|it| {
+            let record = Fields::of(str::from_utf8(&it.body).ok()?);
+            Some(Archive {
+                ids: record.get("ids")?,
+                before: record.get("before").unwrap_or(it.position?.seq),
+            })
+        });
+        let later = records.iter().flatten().filter_map(|it| {
+            Some(Archive { ids: Checkpoint::find_in(it)?.summary.ids, before: it.position?.seq })
+        });
         Ok(trimmed.chain(later).collect())
     }
 
     /// Whether any turn has this id, or had it before it was trimmed.
     pub(super) async fn has_id(&self, id: &str) -> Outcome<bool> {
         Ok(self.transcript.knows(id)
-            || self.archives_before(u64::MAX).await?.iter().any(|ids| ids.contains(id)))
+            || self.archives_before(u64::MAX).await?.iter().any(|it| it.ids.contains(id)))
     }
 
     /// The record that drops a turn, if an earlier one has its id. Readers ignore only a recent id, and not every
-    /// sender can look up the others. Later archives are passed over, since they may have the turn's own id.
+    /// sender can look up the others. An archive of later messages may have the turn's own id.
     pub async fn duplicate_record(&self, turn: &Turn) -> Outcome<Option<Object>> {
         if turn.is_checked
             || turn.attempt > 0
-            || !self.archives_before(turn.seq).await?.iter().any(|ids| ids.contains(&turn.id))
+            || !self
+                .archives_before(u64::MAX)
+                .await?
+                .iter()
+                .any(|it| it.before <= turn.seq && it.ids.contains(&turn.id))
         {
             return Ok(None);
         }

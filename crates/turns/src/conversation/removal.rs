@@ -18,7 +18,7 @@ use crate::transcript::{Checkpoint, Cuts, Hashes, Transcript};
 /// What a hash takes of an `ids` record, with its share of the other fields.
 const ARCHIVED_ID_BYTES: usize = 12;
 
-async fn delete_channel(topic: &Topic, channel: Channel) -> Outcome<()> {
+pub(super) async fn delete_channel(topic: &Topic, channel: Channel) -> Outcome<()> {
     unless(&[Code::NoSuchChannel], topic.io.call(Operation::Delete { channel, force: true }).await).map(drop)
 }
 
@@ -119,6 +119,7 @@ impl Conversation {
         if (2..start.first()).contains(&self.transcript.summary.title_seq) {
             start.summary.title = self.given_title().await?;
         }
+        start.behind = Some(self.transcript.position.seq);
         let bytes = self.topic.max_record_bytes().await?;
         for record in start.split_queue(bytes) {
             start.note_queue_record(self.append_for_trim(record, 0).await?.seq);
@@ -150,10 +151,11 @@ impl Conversation {
     /// Copies the archives that are about to be trimmed into one record, so that their ids stay known.
     async fn archive_ids_before(&self, first: u64, later: Option<Hashes>) -> Outcome<()> {
         let mut ids = Hashes::default();
-        ids.merge(self.archives_before(first).await?.into_iter().chain(later));
+        ids.merge(self.archives_before(first).await?.into_iter().map(|it| it.ids).chain(later));
         if ids != Hashes::default() {
             ids.keep_latest((self.topic.max_record_bytes().await? / ARCHIVED_ID_BYTES) as u64);
-            let record = Object::of_type("ids").with("life", self.transcript.position.life).with("ids", ids);
+            let record = Object::of_type("ids").with("life", self.transcript.position.life);
+            let record = record.with("before", first).with("ids", ids);
             self.append_for_trim(record, 0).await?;
         }
         Ok(())

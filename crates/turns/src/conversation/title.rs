@@ -22,7 +22,7 @@ impl Conversation {
             for message in &page.messages {
                 let body = String::from_utf8_lossy(&message.body);
                 let record = Fields::of(&body);
-                if record.kind() == kind {
+                if record.kind() == kind && !message.is_private() {
                     return Ok(title_in(&record));
                 }
             }

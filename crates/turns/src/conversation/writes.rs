@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use futures_channel::oneshot;
 use runnel_client_core::{Failure, Outcome};
-use runnel_proto::name::PRIVATE_HEADER;
+use runnel_proto::name::{PRIVATE_HEADER, is_private_header};
 use runnel_proto::wire::append::Mode;
 use runnel_proto::wire::appended::Verdict;
 use runnel_proto::wire::{Append, ChannelInfo, Effects, Header, Producer, Send, Wake, effects};
@@ -216,7 +216,7 @@ async fn trim_for_room(topic: &Topic, name: &str) -> bool {
 /// A message that `reject` keeps out is refused with `NOT_AVAILABLE`.
 pub async fn send(topic: Topic, message: Message) -> Outcome<()> {
     check_label("a turn's id", &message.id)?;
-    if message.headers.contains_key(PRIVATE_HEADER) {
+    if message.headers.keys().any(|name| is_private_header(name)) {
         let why = format!("a turn cannot have the header {PRIVATE_HEADER}, since its readers must see it");
         return Err(refused(Code::BadRequest, why));
     }

@@ -177,6 +177,12 @@ impl Worker<'_> {
         let latest = transcript.turns.keys().fold(transcript.summary.title_seq, |one, &other| one.max(other));
         let listing = self.conversation.listing();
         let mut listed = if latest > self.committed.seq { self.list() } else { None };
+        if listed.is_some() {
+            let previous = transcript.turns.range(..=self.committed.seq).next_back();
+            let (own, name, previous) =
+                (topic.clone(), name.clone(), previous.map_or(0, |(_, it)| it.created_at));
+            topic.io.spawn(async move { _ = index::compact_if_old(&own, &name, previous).await });
+        }
         if let Some(turn) = self.start().await? {
             self.answer(&turn).await?;
             self.wind_up().await;
@@ -257,7 +263,16 @@ impl Worker<'_> {
             }
             let position = self.conversation.transcript.position;
             let Some(turn) = self.conversation.transcript.current().cloned() else { return Ok(None) };
-            if let Some(record) = self.conversation.duplicate_record(&turn).await? {
+            let duplicate = self.conversation.duplicate_record(&turn).await;
+            if duplicate.as_ref().is_err_and(|failure| failure.code() == Code::NotHeld) {
+                // A trim may just have moved the archived ids.
+                let first = self.conversation.transcript.first();
+                self.conversation.catch_up().await?;
+                if self.conversation.transcript.first() > first {
+                    continue;
+                }
+            }
+            if let Some(record) = duplicate? {
                 return self.record(record, Append::default()).await.map(|()| None);
             }
             // Workers never commit an unfinished turn's message, so somebody has skipped this one.

@@ -136,6 +136,10 @@ pub struct Checkpoint {
     /// A `trim` whose queue does not fit names only the first turn, and has `queue` records ahead of it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     overflow: Option<Overflow>,
+    /// A `trim` was appended behind this record. One that lies no later is in a copy, which has other positions,
+    /// since it lacks the trimmed records. Formats up to 7 leave it out.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub behind: Option<u64>,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -149,13 +153,14 @@ impl Checkpoint {
     /// Parses no record of another type.
     pub fn find_in(message: &Message) -> Option<Checkpoint> {
         let starts: [&[u8]; 2] = [br#"{"type":"checkpoint","#, br#"{"type":"trim","#];
-        starts.iter().find(|start| message.body.starts_with(start))?;
+        starts.iter().find(|start| message.body.starts_with(start) && !message.is_private())?;
         let checkpoint: Checkpoint = Fields::of(str::from_utf8(&message.body).ok()?).get("state")?;
         let Position { life, seq } = message.position?;
         let records = [&checkpoint.seq].into_iter().chain(checkpoint.queue_records()).chain([&seq]);
         let is_sound =
             records.is_sorted_by(|a, b| a < b) && (1..=checkpoint.seq + 1).contains(&checkpoint.first());
-        (checkpoint.life == life && is_sound && checkpoint.is_in_order()).then_some(checkpoint)
+        let is_own = checkpoint.life == life && checkpoint.behind < Some(seq);
+        (is_own && is_sound && checkpoint.is_in_order()).then_some(checkpoint)
     }
 
     fn is_in_order(&self) -> bool {
@@ -263,7 +268,15 @@ impl Transcript {
     pub fn cut(&self) -> Checkpoint {
         let (Position { life, seq }, carried) =
             (self.position, self.unfinished().map(Turn::envelope).collect());
-        Checkpoint { life, seq, summary: self.summary.clone(), turns: Vec::new(), carried, overflow: None }
+        Checkpoint {
+            life,
+            seq,
+            summary: self.summary.clone(),
+            turns: Vec::new(),
+            carried,
+            overflow: None,
+            behind: None,
+        }
     }
 
     pub fn checkpoint(&self) -> Option<Checkpoint> {
@@ -282,6 +295,7 @@ impl Transcript {
             summary: self.summary.clone(),
             carried: Vec::new(),
             overflow: None,
+            behind: None,
         })
     }
 

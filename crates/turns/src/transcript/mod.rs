@@ -21,7 +21,6 @@ pub use answer::{Answer, Mark, Part};
 pub use checkpoint::{ARCHIVED_IDS, CHECKPOINT_EVERY, Checkpoint, Hashes, Summary, Trim};
 pub use cuts::Cuts;
 use runnel_proto::Position;
-use runnel_proto::name::PRIVATE_HEADER;
 use runnel_proto::wire::Message;
 pub use turn::{Moment, Reason, Resumed, Status, Turn, Usage, Wait, size_of_message};
 
@@ -180,7 +179,7 @@ impl Transcript {
         let current = named.filter(|seq| self.unfinished.first() == Some(seq));
         match record.kind() {
             // Some readers cannot see it, and all must come to the same turns.
-            kind if kind != "step" && message.headers.iter().any(|it| it.name == PRIVATE_HEADER) => {}
+            kind if kind != "step" && message.is_private() => {}
             "message" => self.add_turn(message, record, changed)?,
             "stop" => {
                 if let Some(key) = record.get::<String>("key") {
