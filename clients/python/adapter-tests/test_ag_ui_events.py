@@ -226,13 +226,13 @@ async def test_an_earlier_release_s_events_are_shown_unless_they_may_hold_a_resu
     assert SECRET not in str([stored, await turns.read("c", last=1)])
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the library hides those events")
-async def test_an_earlier_release_s_events_are_hidden_in_the_records_too(client: runnel.Client) -> None:
-    await Turns.open(client, "earlier-records")
-    for record in (Path(__file__).parent / "stored/34fe1255-events.jsonl").read_text().splitlines():
-        await client.send("c", record, topic="earlier-records")
-    records = [it.text async for it in client.replay("c", topic="earlier-records")]
-    assert SECRET not in str([it for it in records if not it.startswith('{"type":"step"')])
+async def test_an_earlier_release_s_events_hide_a_result_that_only_they_have(client: runnel.Client) -> None:
+    """34fe1255 wrote these records for a graph whose own node runs the tool, and reports no result."""
+    turns = await Turns.open(client, "own-tool-node")
+    for record in (Path(__file__).parent / "stored/34fe1255-own-tool-node.jsonl").read_text().splitlines():
+        await client.send("c", record, topic="own-tool-node")
+    [turn] = await turns.read("c")
+    assert turn["status"] == "completed" and SECRET not in str(turn)
 
 
 async def test_a_waiting_turn_of_an_earlier_release_repeats_no_result() -> None:

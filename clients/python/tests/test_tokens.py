@@ -17,7 +17,7 @@ from turns_kit import background, echo, statuses
 
 import runnel
 from runnel import Code
-from runnel.turns import Turn, Turns
+from runnel.turns import Part, Turn, Turns
 
 # Long enough to connect on a busy machine.
 SHORT = "5s"
@@ -217,6 +217,35 @@ async def test_only_a_token_with_consume_reads_steps_and_headers(
     # The records now come from the disk.
     restart()
     await check()
+
+
+async def test_only_a_token_with_consume_reads_an_earlier_release_s_events(
+    guarded: Cluster, clean_loop: None
+) -> None:
+    """34fe1255 wrote these records. Their AG-UI events repeat a tool's result."""
+
+    async def answer(_: Turn) -> AsyncIterator[Part]:
+        yield new_part
+
+    new_part: Part = {"type": "ag_ui", "event": {"type": "CUSTOM", "name": "progress", "value": 1}}
+    records = (Path(__file__).parents[1] / "adapter-tests/stored/34fe1255-events.jsonl").read_text()
+    async with client_of_turns(guarded, "ops --admin") as ops, client_of_turns(guarded, "ada --read") as ada:
+        turns = await Turns.open(ops)
+        for record in records.splitlines():
+            for topic in ("turns", "turns.output"):
+                await ops.send("c", record, topic=topic)
+        async with background() as spawn:
+            spawn(turns.serve(answer))
+            await turns.send("c", "four")
+            await completed(turns, "c", 4)
+        for topic in ("turns", "turns.output"):
+            for client, is_shown in ((ops, True), (ada, False)):
+                for page in (await client.read("c", topic=topic), await client.follow("c", topic=topic)):
+                    events = [it.text for it in page.messages if "ag_ui" in it.text]
+                    assert len(events) >= 3 and ("card 4111" in str(events)) == is_shown
+        read = await Turns(ada, "turns").read("c")
+    assert [(turn["text"], len(turn["parts"])) for turn in read[:3]] == [("one", 3), ("two", 5), ("three", 3)]
+    assert read[3]["parts"] == [new_part]
 
 
 @pytest.mark.parametrize("header", ["runnel-private", "Runnel-Private"])

@@ -114,13 +114,15 @@ impl Conversation {
     }
 
     /// An earlier release's `ag_ui` events are shown only if no turn up to theirs has a result that readers may not see.
-    /// That is known only if all of those turns are loaded.
+    /// That is known only if all of those turns are loaded. An agent need not report its results, so readers may see
+    /// those of a call only if they have been given one.
     fn visible_parts<'a>(&self, turn: &'a Turn) -> Cow<'a, [Part]> {
         let (parts, turns) = (turn.answer.parts(), &self.transcript.turns);
-        let mut so_far = turns.range(..=turn.seq).flat_map(|(_, it)| it.answer.parts());
+        let so_far = || turns.range(..=turn.seq).flat_map(|(_, it)| it.answer.parts());
         let may_leak = parts.iter().any(Part::is_unvetted)
             && ((turns.len() as u64) < self.transcript.summary.count
-                || so_far.any(|part| part.result_step().is_some()));
+                || so_far().any(|part| part.result_step().is_some())
+                || (so_far().any(Part::has_tool_call) && !so_far().any(Part::is_tool_result)));
         if may_leak { parts.iter().map(Part::without_unvetted_event).collect() } else { parts.into() }
     }
 

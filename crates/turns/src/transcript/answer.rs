@@ -86,6 +86,15 @@ impl Part {
         self.head.contains(RESULT_STEP).then(|| Fields::of(&self.head).get(RESULT_STEP))?
     }
 
+    /// Whether it is a call of a tool or contains one, as the messages in LangGraph's state do.
+    pub fn has_tool_call(&self) -> bool {
+        self.head.contains(r#""type":"tool_call""#)
+    }
+
+    pub fn is_tool_result(&self) -> bool {
+        Fields::of(&self.head).kind() == "tool_result"
+    }
+
     pub fn with_result(&self, result: &Json) -> Part {
         let mut fields: BTreeMap<String, Json> = serde_json::from_str(&self.head).unwrap_or_default();
         fields.insert("result".into(), result.clone());
