@@ -776,6 +776,26 @@ async def test_a_listing_names_a_session_whose_only_batch_was_given_up(
     assert len(await store.list_sessions(KEY["project_key"])) == listed
 
 
+@pytest.mark.parametrize("kind", ["a fork", "partly stored"])
+async def test_a_listing_names_other_sessions_that_a_load_would_store(
+    kind: str, client: runnel.Client, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr("runnel.adapters.claude.RETRY_PAUSE", 3600)
+    fork = {"logicalParentUuid": "0", "forkedFrom": {"sessionId": "original"}}
+    entries = [message("1") | (fork if kind == "a fork" else {"text": "x" * 2**21})]
+    await give_up(store := empty_store(client), client, entries, is_stored=kind == "partly stored")
+    with pytest.raises(runnel.Refused, match=KEY["session_id"]):
+        await store.list_sessions(KEY["project_key"])
+    assert await store.load(KEY) == entries
+    assert len(await store.list_sessions(KEY["project_key"])) == 1
+
+
+async def test_a_load_settles_a_given_up_rest_of_a_session_that_is_not_stored(client: runnel.Client) -> None:
+    await give_up(store := empty_store(client), client, [message("2", "1")])
+    assert await store.load(KEY) is None
+    assert await store.list_sessions(KEY["project_key"]) == []
+
+
 async def test_another_server_resumes_a_session_from_its_last_confirmed_batch(client: runnel.Client) -> None:
     store, other = (RunnelSessionStore(client, prefix="elsewhere") for _ in range(2))
     await store.append(KEY, [message("1")])

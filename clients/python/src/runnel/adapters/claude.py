@@ -330,18 +330,17 @@ class RunnelSessionStore(SessionStore):
     async def _sessions(self, project_key: str) -> dict[str, int]:
         """The main channels, with their times of change."""
         prefix = self._sessions_prefix(project_key)
-        mtimes = {each.name: each.active_at_ms for each in await self._list(prefix)}
         # Another server's deletion of such a session leaves no mark, so to list it or not would be a guess.
         unstored = [
             _last_segment(channel)
             for channel in self._failed_under(prefix)
-            if channel not in mtimes
-            and any(it.session_life is None and _begins_session(it.entries) for it in self._failed[channel])
+            if any(it.session_life is None for it in self._failed.get(channel, []))
+            and (await self._log(channel).last())[0] is None
         ]
         if unstored:
             why = "have yet to be stored, and may have been deleted meanwhile"
             raise Refused(Code.NOT_HELD, f"the sessions {unstored} {why}; `load` or `delete` each")
-        return mtimes
+        return {each.name: each.active_at_ms for each in await self._list(prefix)}
 
     async def _summary_of(self, channel: str, mtime: int) -> SessionSummaryEntry | None:
         """Counts the failed batches that a load would write, for the sake of `continue_conversation`."""
