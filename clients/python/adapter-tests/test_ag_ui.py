@@ -614,7 +614,8 @@ async def test_a_loop_s_next_run_gets_no_failed_run_s_approval(turns: Turns) -> 
     done: list[Any] = []
     async with answering(turns, answer):
         await approve_all(turns)
-    assert set(done) == {("7", "7"), ("8", "8")}
+    # A failed run is not stored, so the attempt after the second approval makes it again.
+    assert done == [("7", "7"), ("7", "7"), ("8", "8")]
 
 
 def test_the_history_has_each_result_of_a_reused_id() -> None:

@@ -312,3 +312,99 @@ async def test_an_agent_that_merges_by_id_has_each_message_once_after_an_interru
             await turns.reply("c", id, True)
             await latest(turns, status="completed", text="Sure?\n\nDone.")
     assert [*[*threads.values()][-1].values()] == ["one", "Sure?", "Done.", "two", "Sure?", "Done."]
+
+
+async def test_an_agent_that_is_run_again_without_images_changes_the_state_once(turns: Turns) -> None:
+    async def agent(input: core.RunAgentInput) -> AsyncIterator[core.BaseEvent]:
+        yield core.StateDeltaEvent(delta=[{"op": "add", "path": "/cart/-", "value": 1}])
+        if len(input.messages) > 1 and "AAAA" in input.model_dump_json():
+            yield core.RunErrorEvent(message="400")
+        yield core.RunFinishedEvent(**IDS)
+
+    async with answering(turns, partial(ag_ui.run, agent, name="a", show=["cart"])):
+        for content in ([IMAGE], "And?"):
+            turn = await latest(turns, id=await turns.send("c", content), status="completed")
+            assert [part["event"]["type"] for part in turn["parts"]] == ["STATE_DELTA"]
+
+
+async def test_a_snapshot_of_an_agent_s_own_history_is_no_answer() -> None:
+    history: Any = [{"id": ASKED["id"], "status": "completed", "content": "hi", "parts": []}]
+    agent = agent_of([snapshot(said("own", "Hello.")), *text("a", "Four.")])
+    parts = ag_ui.run(agent, Turn("c", "b", "2 + 2?", {}, history, 1, ""), name="a")
+    assert [part["text"] async for part in parts] == ["Four."]
+
+
+async def test_a_page_has_the_agent_s_state_after_a_failed_turn(turns: Turns, page: FrontEnd) -> None:  # noqa: F811
+    async def agent(input: core.RunAgentInput) -> AsyncIterator[core.BaseEvent]:
+        item = input.messages[-1].content
+        given.append(input.state)
+        if input.state is None:
+            yield core.StateSnapshotEvent(snapshot={"cart": []})
+        yield core.StateDeltaEvent(delta=[{"op": "add", "path": "/cart/-", "value": item}])
+        yield core.RunErrorEvent(message="down") if item == "pen" else core.RunFinishedEvent(**IDS)
+
+    given: list[Any] = []
+    async with answering(turns, partial(ag_ui.run, agent, name="a", show=["cart"])):
+        for item in ("book", "pen", "ink", "pad"):
+            page.start(message=item)
+            state = (await page.gets("result"))["state"]
+    assert (given[-1], state) == ({"cart": ["book", "ink"]}, {"cart": ["book", "ink", "pad"]})
+
+
+async def test_text_beside_an_open_call_is_shown_at_the_end_if_no_snapshot_drops_it(turns: Turns) -> None:
+    call, result = tool("1")
+    events = [
+        call,
+        event("STEP_STARTED", stepName="s"),
+        *text("a", "One moment."),
+        result,
+        *text("b", "Done."),
+    ]
+    async with answering(turns, partial(ag_ui.run, agent_of(events), name="a")):
+        await turns.send("c", "hi")
+        await latest(turns, status="completed", text="One moment.\n\nDone.")
+
+
+async def test_two_runs_stay_apart_around_a_handler_s_own_part(turns: Turns) -> None:
+    async def answer(turn: Turn) -> AsyncIterator[Any]:
+        for name in ("7", "2"):
+            yield {"type": "speaker", "name": name}
+            async for part in ag_ui.run(agent_of(text("a", name)), turn, name=name):
+                yield part
+
+    async with answering(turns, answer):
+        await turns.send("c", "hi")
+        await latest(turns, status="completed", text="7\n\n2")
+
+
+@pytest.mark.parametrize(
+    ("item", "kind", "mime"),
+    [
+        (
+            {"type": "file", "file": {"file_data": "data:application/pdf;base64,AAAA"}},
+            "document",
+            "application/pdf",
+        ),
+        ({"type": "input_audio", "input_audio": {"data": "AAAA", "format": "mp3"}}, "audio", "audio/mpeg"),
+    ],
+)
+async def test_a_file_in_the_form_of_chat_completions_stays_one(item: Json, kind: str, mime: str) -> None:
+    inputs: list[Json] = []
+    async for _ in ag_ui.run(agent_of([], inputs), Turn("c", "b", [item], {}, [], 1, ""), name="a"):
+        pass
+    source = {"type": "data", "value": "AAAA", "mimeType": mime}
+    assert inputs[0]["messages"][0]["content"] == [{"type": kind, "source": source}]
+
+
+async def test_a_page_keeps_two_calls_with_one_id_apart(turns: Turns, page: FrontEnd) -> None:  # noqa: F811
+    async def answer(turn: Turn) -> AsyncIterator[Any]:
+        for order in (1, 2):
+            yield {"type": "tool_call", "id": "0", "name": "look", "arguments": f"{turn.content}{order}"}
+            yield {"type": "tool_result", "id": "0", "result": f"r{order}"}
+
+    async with answering(turns, answer):
+        for content in "ab":
+            page.start(message=content)
+            messages = await page.messages()
+    shown = [it["arguments"] if isinstance(it, dict) else it for _, it in messages]
+    assert shown == ["a", "a1", "r1", "a2", "r2", "b", "b1", "r1", "b2", "r2"]

@@ -14,14 +14,15 @@ from ag_ui_langgraph import LangGraphAgent
 from conftest import answering, latest, until
 from langchain.agents import create_agent
 from langchain_core.language_models import BaseChatModel
-from langchain_core.messages import AIMessage, AIMessageChunk
+from langchain_core.messages import AIMessage, AIMessageChunk, HumanMessage
 from langchain_core.outputs import ChatGenerationChunk
+from langchain_core.tools import tool
 from langgraph.checkpoint.memory import InMemorySaver
 from langgraph.graph import START, MessagesState, StateGraph
 from langgraph.types import interrupt
 
 from runnel.adapters import ag_ui
-from runnel.turns import Handler, Turns, TurnState
+from runnel.turns import Handler, Turn, Turns, TurnState
 
 # The adapter calls methods that LangGraph has deprecated.
 pytestmark = pytest.mark.filterwarnings("ignore::DeprecationWarning")
@@ -165,3 +166,32 @@ async def test_a_fixed_answer_arrives_and_the_state_follows_the_branch(turns: Tu
         first = await ask(turns, "book")
         assert (await ask(turns, "pen"))["text"] == "book pen"
         assert (await ask(turns, "ink", parent=first["id"]))["text"] == "book ink"
+
+
+@pytest.mark.parametrize("is_direct", [False, True])
+async def test_readers_see_nothing_of_a_model_inside_a_tool(is_direct: bool) -> None:
+    @tool(return_direct=is_direct)
+    async def look(order: int) -> str:
+        """Asks another model."""
+        return (await Model(prompts=[]).ainvoke(SECRET)).text
+
+    graph = create_agent(Model(prompts=[]), [look], checkpointer=InMemorySaver())
+    parts = [part async for part in handler_of(graph)(Turn("c", "a", "look", {}, [], 1, ""))]
+    assert "".join(it.get("text", "") for it in parts) == ("Wait" if is_direct else "Wait\n\nDone")
+
+
+async def test_a_reply_that_the_graph_adds_as_a_message_stays_in_the_history(turns: Turns) -> None:
+    def hear(_: MessagesState) -> Any:
+        return {"messages": [AIMessage("Who?"), HumanMessage(interrupt("Who?"))]}
+
+    async def greet(state: MessagesState) -> Any:
+        await model.ainvoke(state["messages"], {"metadata": {"emit-messages": False}})
+        return {"messages": [await model.ainvoke("you")]}
+
+    model, graph = Model(prompts=[]), StateGraph(MessagesState).add_sequence([hear, greet])
+    async with answering(turns, handler_of(graph.add_edge(START, "hear").compile(InMemorySaver()))):
+        for name in ("Ada", "Bo"):
+            await turns.reply("c", (await ask(turns, "hi", "waiting"))["id"], name)
+            await latest(turns, status="completed", text="Who?\n\nre you")
+    assert model.prompts[-2] == ["hi", "Who?", "Ada", "re you", "hi", "Who?", "Bo"]
+    assert "Ada" not in str([turn["parts"] for turn in await turns.read("c")])

@@ -505,3 +505,11 @@ async def test_a_dropped_tool_s_guardrail_still_applies(shown: str, turns: Turns
         await latest(turns, status="completed", text="Done.")
     assert next(it["output"] for it in model.requests[-1]["input"] if "output" in it) == shown
     assert [tool["name"] for tool in model.requests[-1]["tools"]] == ["refund"]
+
+
+async def test_a_response_without_deltas_is_the_answer(turns: Turns, model: StandIn) -> None:
+    content = [{"type": "output_text", "text": "Shipped.", "annotations": []}]
+    model.script = [[{"type": "message", "id": "m", "role": "assistant", "content": content}]]
+    async with answering(turns, partial(run, Shop().agent)):
+        await turns.send("c", "Where is it?")
+        await latest(turns, status="completed", text="Shipped.")

@@ -15,7 +15,7 @@ from datetime import datetime
 from functools import partial
 from typing import Any
 
-from ag_ui.core import BaseEvent, RunAgentInput
+from ag_ui.core import BaseEvent, RunAgentInput, StateSnapshotEvent
 from pydantic import TypeAdapter
 
 from .._limits import Duration
@@ -111,13 +111,16 @@ class _Thread:
                 yield {"type": "ag_ui", "event": shown}
 
     async def _ask(self, step: str) -> AsyncGenerator[Part, None]:
-        turn = self._turn
+        turn, has_given_failed_parts = self._turn, False
         while True:
             request, state = self._request(step), State(self._state, self._audience)
             reader = Reader(turn, request, self._parts, state, self._messages)
             # The agent may change what it is given.
             events = self._agent(RunAgentInput.model_validate(json.loads(json.dumps(request))))
             try:
+                if self._may_differ_from_pages():
+                    for part in reader.take(StateSnapshotEvent(snapshot=self._state)):
+                        yield part
                 async for event in events:
                     for part in reader.take(event):
                         yield part
@@ -129,6 +132,7 @@ class _Thread:
                     yield part
                 if self.resume or any(it["type"] != "ag_ui" for it in reader.parts) or not self._drop_media():
                     raise
+                has_given_failed_parts = bool(reader.parts)
                 log.warning("an agent has failed, and is run again without earlier images", exc_info=True)
             finally:
                 if close := getattr(events, "aclose", None):
@@ -147,8 +151,13 @@ class _Thread:
             if name not in turn.steps:
                 await turn.step(name, lambda: kept)
         await _store_run(turn, step, reader.parts, stored)
-        if turn._attempt and reader.has_given_wrong_parts():
+        if turn._attempt and (has_given_failed_parts or reader.has_given_wrong_parts()):
             raise Restart
+
+    def _may_differ_from_pages(self) -> bool:
+        """Pages have had the changes of state of a run that was cut short, and the agent goes on without."""
+        was_cut_short = any(it["status"] != "completed" for it in self._turn.history[-1:])
+        return was_cut_short and self._state is not None and not self.resume
 
     def _drop_media(self) -> bool:
         """An image that the model refuses must not fail every later turn. Says whether there was any."""
@@ -216,6 +225,8 @@ def _messages_of(id: str, content: Any, parts: list[Part]) -> list[Json]:
         if kind == "tool_result":
             result = _content.for_ag_ui(part["result"])
             messages.append({"id": own_id, "role": "tool", "toolCallId": part["id"], "content": result})
+        elif kind == _parts.USER_MESSAGE:
+            messages.append({"id": own_id, "role": "user", "content": _content.for_ag_ui(part["result"])})
         elif kind in ("text", "tool_call") and not _parts.is_break(part):
             begins = is_new_id or (index > 0 and _parts.is_break(parts[index - 1]))
             # Calls that were made together must be in one message, which their results follow.

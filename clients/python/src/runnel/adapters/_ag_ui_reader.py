@@ -52,6 +52,10 @@ class Reader:
         # For each subagent, the type of its latest chunks and their ids. Another kind of event ends them.
         self._chunks: dict[str | None, tuple[str, list[str]]] = {}
         self._has_legacy_interrupt = False
+        # The calls that had no result when the agent began its latest step, which may be running them.
+        self._running: set[str] = set()
+        # The messages that have begun during those calls, and are not streamed.
+        self._withheld: set[tuple[str, str]] = set()
 
     def take(self, event: BaseEvent) -> list[Part]:
         self._given += (parts := [*self._end_chunks(event), *self._parts_of(event)])
@@ -68,6 +72,9 @@ class Reader:
 
     def _parts_of(self, event: Any) -> Iterator[Part]:
         match kind := event.type.value:
+            case "STEP_STARTED" if not self._state.audience.sees_all:
+                latest = {it["id"]: it["type"] for it in self._before + self.parts if "id" in it}
+                self._running = {id for id, last in latest.items() if last == "tool_call"}
             case "TEXT_MESSAGE_START":
                 self._note_role(event.message_id, event.role)
             case "TEXT_MESSAGE_CONTENT" | "REASONING_MESSAGE_CONTENT":
@@ -90,6 +97,7 @@ class Reader:
                     event.delta or ""
                 )
             case "TOOL_CALL_RESULT":
+                self._running.discard(event.tool_call_id)
                 result = _parts.tool_result(event.tool_call_id, _as_json(event)["content"])
                 yield from self._add(result | {MESSAGE: event.message_id})
             case "MESSAGES_SNAPSHOT":
@@ -137,12 +145,15 @@ class Reader:
             if part is None or ((kind, id) not in self._open and self._is_followed_by_call(part)):
                 part = self._texts[kind, id] = {"type": kind, "text": "", MESSAGE: id}
                 self.parts.append(part)
+                # LangGraph streams a model inside a tool as the assistant, but that is the tool's result.
+                (self._withheld.add if self._running else self._withheld.discard)((kind, id))
             # Python extends a string in place only if nothing else refers to it.
             text = part.pop("text")
             text += delta
             part["text"] = text
             self._open.add((kind, id))
-            yield from self._messages.add({"type": kind, "text": delta}, (kind, id))
+            if (kind, id) not in self._withheld:
+                yield from self._messages.add({"type": kind, "text": delta}, (kind, id))
 
     def _is_followed_by_call(self, part: Part) -> bool:
         later = itertools.takewhile(lambda it: it is not part, reversed(self.parts))
@@ -186,7 +197,11 @@ class Reader:
 
     def _take_snapshot(self, messages: list[Json]) -> Iterator[Part]:
         """Its text replaces the run's, unless it has none. A call that has been made is never taken back."""
-        answer = self._answer_in(messages)
+        if answer := self._answer_in(messages):
+            # The snapshot has those that were the assistant's own.
+            ended = self._withheld - self._open
+            self.parts = [it for it in self.parts if (it["type"], it.get(MESSAGE)) not in ended]
+            self._withheld -= ended
         listed = [part for message in answer for part in _parts_in(message)]
         listed = [*_beyond(listed, self._before)]
         if any(part["type"] == "reasoning" for part in self.parts):
@@ -221,6 +236,9 @@ class Reader:
         own = [index for index in asked if messages[index]["id"] == self._turn.id]
         given = {it["id"] for it in self._request["messages"]} - {it.get(MESSAGE) for it in self._before}
         start = (own or asked or [-1])[-1] + 1
+        if asked and not own and messages[start - 1]["id"] in given:
+            # It ends with an earlier turn.
+            return []
         return [it for it in messages[start:] if it["id"] not in given]
 
 
@@ -228,6 +246,8 @@ def _parts_in(message: Json) -> Iterator[Part]:
     id = {MESSAGE: message["id"]}
     if message["role"] == "tool":
         yield _parts.tool_result(message["toolCallId"], message["content"]) | id
+    elif message["role"] == "user":
+        yield {"type": _parts.USER_MESSAGE, "id": message["id"], "result": message["content"]} | id
     elif message["role"] in ("assistant", "reasoning"):
         if text := message.get("content"):
             yield {"type": "text" if message["role"] == "assistant" else "reasoning", "text": text} | id
@@ -265,7 +285,7 @@ def _gist(parts: Iterable[Part]) -> list[Any]:
     calls: list[Part] = []
     messages: dict[str, list[list[str]]] = {"text": [[]], "reasoning": [[]]}
     for part in parts:
-        if part["type"] in ("tool_call", "tool_result"):
+        if part["type"] in ("tool_call", "tool_result", _parts.USER_MESSAGE):
             calls.append(part)
             messages["text"].append([])
         elif _parts.is_break(part):

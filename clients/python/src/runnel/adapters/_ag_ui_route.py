@@ -200,6 +200,11 @@ class _Run:
         self._is_stale = bool(answer)
         self._reasoning_ids = {message.id for message in answer if message.role == "reasoning"}
         self._shown: list[Part] = []
+        # A client overwrites a call that has a new one's id, and some models reuse theirs. These are the ids
+        # of the earlier answers' calls, and the id that the client knows for each of this answer's.
+        assistant_s = (it for it in self._before if it.role == "assistant")
+        self._earlier_calls = {call.id for it in assistant_s for call in it.tool_calls or []}
+        self._calls: dict[str, str] = {}
         self._created_at: int | None = None
         # The type and the id of the message of text or reasoning that has not ended.
         self._open: tuple[str, str] | None = None
@@ -285,7 +290,7 @@ class _Run:
             yield core.MessagesSnapshotEvent(messages=[*self._before, *emptied])
         if self._has_sent_change:
             yield core.StateSnapshotEvent(snapshot=self.state)
-        self._shown, self._is_stale, self._activities = [], False, set()
+        self._shown, self._is_stale, self._activities, self._calls = [], False, set(), {}
         self._changes, self._outside_deltas, self._has_sent_change = 0, 0, False
         for part in parts:
             yield from self._add(part)
@@ -303,7 +308,7 @@ class _Run:
         self._shown.append(dict(part))
         id = self._message_id
         match kind:
-            case _ if _parts.is_break(part) or part["type"] == _parts.STATE:
+            case _ if _parts.is_break(part) or part["type"] in (_parts.STATE, _parts.USER_MESSAGE):
                 pass
             case _ if goes_on:
                 yield from self._delta(part["text"])
@@ -318,14 +323,17 @@ class _Run:
                 yield core.ReasoningMessageStartEvent(message_id=id)
                 yield from self._delta(part["text"])
             case "tool_call":
+                is_taken = part["id"] in self._earlier_calls or part["id"] in self._calls
+                call = self._calls[part["id"]] = f"{id}-call" if is_taken else part["id"]
                 yield core.ToolCallStartEvent(
-                    tool_call_id=part["id"], tool_call_name=part["name"], parent_message_id=id
+                    tool_call_id=call, tool_call_name=part["name"], parent_message_id=id
                 )
-                yield core.ToolCallArgsEvent(tool_call_id=part["id"], delta=_parts.as_text(part["arguments"]))
-                yield core.ToolCallEndEvent(tool_call_id=part["id"])
+                yield core.ToolCallArgsEvent(tool_call_id=call, delta=_parts.as_text(part["arguments"]))
+                yield core.ToolCallEndEvent(tool_call_id=call)
             case "tool_result":
                 result = "" if "result_step" in part else _content.for_ag_ui(part["result"])
-                yield core.ToolCallResultEvent(message_id=id, tool_call_id=part["id"], content=result)
+                call = self._calls.get(part["id"]) or part["id"]
+                yield core.ToolCallResultEvent(message_id=id, tool_call_id=call, content=result)
             case _ if _changes_state(part):
                 yield from self._change_state(part)
             case _ if part["type"] == "ag_ui":
@@ -414,5 +422,7 @@ class _Run:
                 fields.update(reason="tool_call", toolCallId=call)
             case str(question):
                 fields.update(message=question)
+        if isinstance(called := fields.get("toolCallId"), str):
+            fields["toolCallId"] = self._calls.get(called, called)
         expiry = datetime.fromtimestamp(until / 1000, timezone.utc).isoformat()
         return core.Interrupt.model_validate({**fields, "id": self._interrupt_id(wait), "expiresAt": expiry})

@@ -46,7 +46,7 @@ class State:
     """Follows the agent's state through one run, as AG-UI's client does."""
 
     def __init__(self, value: Any, audience: Audience) -> None:
-        self.value, self._audience = value, audience
+        self.value, self.audience = value, audience
         # What readers have had in a snapshot, if no delta has followed.
         self._shown: Json | None = None
 
@@ -67,7 +67,7 @@ class State:
             case "STATE_DELTA":
                 return self._apply(event["delta"])
         name = event["name" if event["type"] == "CUSTOM" else "activityType"]
-        return event if self._audience.sees(name) else None
+        return event if self.audience.sees(name) else None
 
     def _apply(self, delta: list[Json]) -> Json | None:
         try:
@@ -86,10 +86,10 @@ class State:
     def _sees(self, pointer: str) -> bool | None:
         """None for the whole state, of which readers may see a part."""
         path = JsonPointer(pointer).parts
-        return self._audience.sees_key(path[0]) if path else None
+        return self.audience.sees_key(path[0]) if path else None
 
     def _snapshot(self) -> Json | None:
-        audience, state = self._audience, self.value
+        audience, state = self.audience, self.value
         if not (audience.sees_all or audience.names):
             return None
         if isinstance(state, dict):

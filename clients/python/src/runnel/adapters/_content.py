@@ -77,6 +77,11 @@ def _parse(value: Any) -> list[tuple[Any, str | _Media]] | None:
 
 def _parse_item(item: Any) -> str | _Media | None:
     match item:
+        case {"type": "file", "file": dict(file)}:
+            return _parse_item(file | {"type": "input_file"})
+        case {"type": "input_audio", "input_audio": {"data": str(data), "format": "mp3" | "wav" as form}}:
+            mime = "audio/mpeg" if form == "mp3" else "audio/wav"
+            return _Media("audio", {"type": "data", "value": data, "mimeType": mime})
         case {"type": "text" | "input_text", "text": str(text)}:
             return text
         case {"type": "image" | "audio" | "video" | "document" as kind, "source": source}:
@@ -138,7 +143,7 @@ def _ag_ui_item(item: Any, parsed: str | _Media) -> dict[str, Any]:
 def _openai_item(item: Any, parsed: str | _Media, is_current: bool) -> dict[str, Any]:
     if isinstance(parsed, str):
         return {"type": "input_text", "text": parsed}
-    if item["type"].startswith("input_"):
+    if item["type"] in ("input_image", "input_file"):
         return dict(item)
     place = parsed.source["type"]
     if parsed.kind == "image":

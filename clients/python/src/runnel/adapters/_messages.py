@@ -27,8 +27,6 @@ class Messages:
 
     def ends_with(self, chunk: object) -> bool:
         part = {"type": "text", "text": chunk} if isinstance(chunk, str) else chunk
-        if isinstance(part, dict):
-            part = {name: value for name, value in part.items() if name != "result_step"}
         return part is not None and part == self._last
 
     def add(self, part: Part, message: Hashable = None) -> Iterator[Part]:
@@ -38,7 +36,6 @@ class Messages:
                 # Text that follows a call is a new message, even if the agent has one id for them all.
                 self._writers = {it: writer for it, writer in self._writers.items() if writer in self._open}
                 self._unbroken.clear()
-            self._last = part
             yield part
         elif part["text"]:
             self._open.setdefault(message, []).append(part)

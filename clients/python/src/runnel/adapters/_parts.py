@@ -11,6 +11,8 @@ from ..turns import Part
 
 # The type of the part that keeps an AG-UI agent's state for its next turn. Readers do not get that `result`.
 STATE = "agent_state"
+# The same for a message that the agent has added in the user's role, such as the reply to an interrupt.
+USER_MESSAGE = "agent_user_message"
 
 
 def reasoning(text: str) -> Part:
@@ -52,15 +54,15 @@ def kind_of(part: Part) -> str | None:
         case (
             {"type": "text" | "reasoning", "text": str()}
             | {"type": "tool_call", "id": str(), "name": str(), "arguments": _}
-            | {"type": "tool_result", "id": str(), "result": _}
+            | {"type": "tool_result" | "agent_user_message", "id": str(), "result": _}
         ):
             return str(part["type"])
     return None
 
 
 def for_model(parts: list[Part]) -> list[Part]:
-    """An earlier answer's text and tool calls. Models refuse a call without a result, as a stop leaves."""
-    kept = {index for index, part in enumerate(parts) if kind_of(part) == "text"}
+    """An earlier answer's messages and calls. Models refuse a call without a result, as a stop leaves."""
+    kept = {index for index, part in enumerate(parts) if kind_of(part) in ("text", USER_MESSAGE)}
     kept.update(itertools.chain.from_iterable(answered_calls(parts)))
     return [parts[index] for index in sorted(kept)]
 

@@ -32,7 +32,7 @@ class Run:
         self._begun: tuple[set[str], set[str]] = set(), set()
         self.prefix = self._prefix_for(name)
         # The handler may have passed another run's last text on, and this run's first must not run into it.
-        last = turn._attempt and turn._attempt.last_chunk
+        last = turn._attempt and turn._attempt.last_text
         earlier = (run.messages for run in turn._runs.values())
         self.messages: Messages = Messages(next((it for it in earlier if it.ends_with(last)), None))
         if namesake := turn._runs.get(name):

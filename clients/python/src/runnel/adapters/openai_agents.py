@@ -89,6 +89,8 @@ def input_of(turn: Turn) -> list[TResponseInputItem]:
 def _item_of(part: Part) -> dict[str, Any]:
     if part["type"] == "text":
         return {"role": "assistant", "content": _parts.as_text(part["text"])}
+    if part["type"] == _parts.USER_MESSAGE:
+        return {"role": "user", "content": _content.for_openai(part["result"])}
     if part["type"] == "tool_result":
         return {
             "type": "function_call_output",
@@ -379,6 +381,7 @@ class _Steps:
         turn, name = self._turn, self._next_response
         events: asyncio.Queue[Any] = asyncio.Queue()
         completed: Any = None
+        streamed: set[str] = set()
 
         async def ask() -> Any:
             nonlocal completed
@@ -404,6 +407,7 @@ class _Steps:
         step.add_done_callback(lambda _: events.put_nowait(None))
         try:
             while (event := await events.get()) is not None:
+                streamed.add(event.type)
                 yield event
             response = step.result()
         finally:
@@ -411,8 +415,9 @@ class _Steps:
             await asyncio.gather(step, return_exceptions=True)
         self._responses += 1
         self._calls.update(item.get("call_id") or item.get("id") for item in response["output"])
-        if completed is None:
-            for event in _deltas_of(response):
+        # A stored response has had no deltas, and nor has one from a provider that does not stream.
+        for event in _deltas_of(response):
+            if streamed.isdisjoint(_TEXT_DELTAS if event.type in _TEXT_DELTAS else _REASONING_DELTAS):
                 yield event
         yield completed or ResponseCompletedEvent.construct(type="response.completed", response=response)
 

@@ -198,7 +198,8 @@ class Attempt:
         # Whether the core waits for the next chunk. Otherwise it will come for it.
         self.is_idle = True
         self._is_cancelled = False
-        self.last_chunk: str | Part | None = None
+        # The latest chunk that has text.
+        self.last_text: str | Part | None = None
         link.engine.attempts[number] = self
         self.task = link.engine.loop.create_task(self._run(handler, described))
         # Not in the task, which may be cancelled before it starts.
@@ -242,7 +243,9 @@ class Attempt:
             async for chunk in chunks:
                 if self._is_cancelled:
                     return
-                is_urgent, self.is_idle, self.last_chunk = self.is_idle, False, chunk
+                if not isinstance(chunk, dict) or "text" in chunk:
+                    self.last_text = chunk
+                is_urgent, self.is_idle = self.is_idle, False
                 engine.queue(records.chunk(number, encode(chunk)), is_urgent)
         finally:
             if close := getattr(chunks, "aclose", None):
