@@ -8,6 +8,7 @@ The library of `34fe1255` stored a waiting LangGraph turn, which the new one res
 | A `read` token saw results in the events that `34fe1255` stored. | The broker empties each `ag_ui` part without `vetted` for that token. It sees one record at a time, so it cannot spare conversations without tools, as the library does. |
 | The library showed such an event if a graph's own node had run the tool, since no hidden result marked the conversation. | A call without any shown result marks it too. Hiding all old events is simpler, but empties conversations that never had a tool. |
 | LangGraph streams a model inside a tool as the assistant, so readers saw that tool's result until the snapshot. | Text that begins in a step after an unanswered call waits for the snapshot or the run's end. Without the condition of a step, an agent that reports no results would stop streaming. |
+| Readers now see the names of steps, and some were hashes of a hidden state or result. | Those names are random. |
 | A reply that a graph added as a user's message was missing from later turns, since each has a new thread. | It is kept in a hidden part. |
 | A snapshot of an agent's own history became the answer. | A snapshot that ends with an earlier turn has no answer. |
 | The retry without images applied a delta twice. | The attempt restarts if the failed try has given any part. |

@@ -26,4 +26,4 @@
 - [1510](1510-seventh-review-of-changed-tests.md) The seventh review of changed tests made four checks strict again, listed two known issues, and stopped a purge from ignoring `RUNNEL_TOPIC`.
 - [1500](1500-the-check-of-workers-and-erasure.md) Workers, the new log and erasure lost nothing under faults. A founder could lose its votes in a crash, and a decoded record made development builds panic.
 - [3560](3560-breaking-private-messages-trims-and-lists.md) An attempt to break private messages, trims and lists found leaks and wrong answers, and made one test strict again.
-- [3570](3570-breaking-the-adapters.md) The adapters under real LangGraph and Pydantic AI: three leaks, and several lost or wrong answers.
+- [3570](3570-breaking-the-adapters.md) The adapters under real LangGraph and Pydantic AI: four leaks, and several lost or wrong answers.

@@ -408,3 +408,16 @@ async def test_a_page_keeps_two_calls_with_one_id_apart(turns: Turns, page: Fron
             messages = await page.messages()
     shown = [it["arguments"] if isinstance(it, dict) else it for _, it in messages]
     assert shown == ["a", "a1", "r1", "a2", "r2", "b", "b1", "r1", "b2", "r2"]
+
+
+async def test_the_names_of_steps_say_nothing_of_what_they_hide() -> None:
+    """Readers see the names, and could test guesses against a hash."""
+
+    async def names() -> set[str]:
+        agent = agent_of([event("STATE_SNAPSHOT", snapshot={"pin": 1234}), *tool("1", "x" * 2**18)])
+        async for _ in ag_ui.run(agent, turn := Turn("c", "b", "hi", {}, [], 1, ""), name="a"):
+            pass
+        [stored] = (it for it in turn.steps.values() if isinstance(it, dict) and "pieces" in it)
+        return {stored["state"], *stored["pieces"]}
+
+    assert (await names()).isdisjoint(await names())

@@ -12,7 +12,6 @@ import json
 import uuid
 from collections.abc import AsyncGenerator, AsyncIterator, Callable, Collection, Iterator
 from datetime import datetime
-from functools import partial
 from typing import Any
 
 from ag_ui.core import BaseEvent, RunAgentInput, StateSnapshotEvent
@@ -24,7 +23,6 @@ from ..turns._attempt import DEFAULT_WAIT, Restart, log
 from . import _content, _parts
 from ._ag_ui_reader import MESSAGE, Reader, for_answer
 from ._ag_ui_state import Audience, Json, State
-from ._records import digest
 from ._runs import Run
 
 Agent = Callable[[RunAgentInput], AsyncIterator[BaseEvent]]
@@ -147,9 +145,7 @@ class _Thread:
             "media": self._has_earlier_media,
         }
         if (kept := state.to_keep) is not None:
-            stored["state"] = name = f"{step}-state-{digest(json.dumps(kept))}"
-            if name not in turn.steps:
-                await turn.step(name, lambda: kept)
+            stored["state"] = await _store_ahead(turn, f"{step}-state", kept)
         await _store_run(turn, step, reader.parts, stored)
         if turn._attempt and (has_given_failed_parts or reader.has_given_wrong_parts()):
             raise Restart
@@ -186,17 +182,21 @@ class _Thread:
         }
 
 
+async def _store_ahead(turn: Turn, prefix: str, value: Any) -> str:
+    """Gives a new name, since a failed try leaves steps behind. Readers see it, so it is no hash."""
+    await turn.step(name := f"{prefix}-{uuid.uuid4().hex}", lambda: value)
+    return name
+
+
 async def _store_run(turn: Turn, name: str, parts: list[Part], stored: dict[str, Any]) -> None:
-    """Large parts go ahead in pieces. Each is named for its text, since a failed try leaves some behind."""
+    """Large parts go ahead in pieces."""
     text = json.dumps(parts)
     if len(text) <= PIECE_CHARACTERS:
         stored["parts"] = parts
     else:
         for start in range(0, len(text), PIECE_CHARACTERS):
             piece = text[start : start + PIECE_CHARACTERS]
-            stored.setdefault("pieces", []).append(step := f"{name}-{digest(piece)}")
-            if step not in turn.steps:
-                await turn.step(step, partial(str, piece))
+            stored.setdefault("pieces", []).append(await _store_ahead(turn, name, piece))
     await turn.step(name, lambda: stored)
 
 
