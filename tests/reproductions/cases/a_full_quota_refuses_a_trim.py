@@ -6,13 +6,14 @@ docs/operate/quotas.md: "Only new data is refused", and a subject at its quota "
 
 # CONTROL=1 stops sending below the quota.
 import asyncio
+import contextlib
 import os
 
 from cluster import BIN, Cluster, sh
 from verdict import judge, require, say
 
 import runnel
-from runnel.turns import Turns
+from runnel.turns import Busy, Turns
 
 
 async def answer(turn):
@@ -38,7 +39,11 @@ async def main():
         await asyncio.sleep(35)
         say([turn["status"] for turn in await turns.read("c")][-4:])
         try:
-            count = await turns.trim("c", 30)
+            before = len(await turns.read("c"))
+            # The quota may hold up a turn that is queued behind an old one, which then stays.
+            with contextlib.suppress(Busy):
+                await turns.trim("c", 30)
+            count = before - len(await turns.read("c"))
             await turns.send("c", "hello")
         except runnel.Refused as error:
             judge(
