@@ -9,6 +9,7 @@ import time
 
 from cluster import Cluster
 from s3 import Bucket
+from parking import send_parked_poison
 from turn_servers import Fleet, comes_to, statuses, until
 from verdict import judge, require, say
 
@@ -30,7 +31,7 @@ async def main() -> None:
 
         await turns.send("c", "count 1")
         require(await comes_to(turns, "c", ["completed"], 40), "The first turn did not end.")
-        await turns.send("c", "crash 1", id="poison")
+        await send_parked_poison(client, turns, "c")
         require(await until(is_parked, 90), "The turn was not parked.")
         # An erase takes a checkpoint, from which packs are made.
         for words in ("erase", "set --cold-after 100ms", "set --bucket s3://bucket/history"):
