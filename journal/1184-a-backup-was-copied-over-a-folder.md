@@ -4,7 +4,7 @@
 
 **Cause.** The guide said only "put each folder back". Copying leaves the files that were made after the backup.
 
-**Fix.** Both ways to restore in [the guide](../docs/operate/operations.md#backups) now empty the folder first, and the first says why. A node still does not detect such a mixed folder.
+**Fix.** Both ways to restore in [the guide](../docs/operate/deploy.md#backups) now empty the folder first, and the first says why. A node still does not detect such a mixed folder.
 
 **Cost.** None.
 

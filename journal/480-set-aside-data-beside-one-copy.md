@@ -16,5 +16,5 @@ names the cluster, and a place without a note is judged by its identity file.
 `folder::what_was_set_aside_in_another_cluster_is_never_discarded`. `what_was_set_aside_makes_way_for_a_repair_that_has_no_room` required the deletion while
 the third node was dead. It keeps its disk, backlog and limits, and now leaves that node up. A twin does the same for a node that starts again empty.
 
-**Cost.** A repair that lacks room now waits for the third node, or for an operator to [make room](../docs/operate/operations.md#a-disk-is-damaged). Shards that the damaged
+**Cost.** A repair that lacks room now waits for the third node, or for an operator to [make room](../docs/operate/deploy.md#a-disk-is-damaged). Shards that the damaged
 node is needed to elect a leader for, or whose entries overflow its 64 MiB, wait with it.

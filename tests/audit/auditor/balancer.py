@@ -1,4 +1,4 @@
-"""A plain TCP load balancer, set up as docs/operate/operations.md asks: `python3 -m auditor.balancer HOST...`.
+"""A plain TCP load balancer, set up as docs/operate asks: `python3 -m auditor.balancer HOST...`.
 
 It gives each connection to the next node whose `/readyz` answered at the last check, and knows nothing of the protocol.
 """

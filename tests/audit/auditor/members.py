@@ -1,4 +1,4 @@
-"""Changes of members, made as docs/operate/operations.md says, while other nodes crash, pause and are cut off.
+"""Changes of members, made as docs/operate says, while other nodes crash, pause and are cut off.
 
 One disk is bad at a time, and a destroyed machine counts as one until it has been emptied. What the operator sees is
 recorded, and judged by operations.py.

@@ -11,7 +11,7 @@ HEAL_ERROR = 1
 
 
 def seats_due(sharing, before):
-    """docs/operate/operations.md, "The control group is down". `before` is the number of seats at the last rest."""
+    """docs/operate, "The control group is down". `before` is the number of seats at the last rest."""
     zones = collections.Counter(node["zone"] or node["id"] for node in sharing)
     can_spread = len(zones) < 3 or sum(min(count, 2) for count in zones.values()) >= 5
     return 5 if can_spread and len(sharing) >= (8 if before == 5 else 9) else 3
@@ -33,7 +33,7 @@ def at_rest(rest, seats_before, require):
         require("members", "after `cluster wait` every node serves", node["serving"], node)
     for node in sharing:
         require("members", "every node is used", any(node["id"] in shard for shard in shards), node, rest)
-        # docs/operate/operations.md, "Size": the busiest leads no more than whole shards make necessary.
+        # docs/operate, "Size": the busiest leads no more than whole shards make necessary.
         even = node["leads"] <= math.ceil(len(shards) / len(sharing))
         require("members", "leaders even out", even, node, rest)
 

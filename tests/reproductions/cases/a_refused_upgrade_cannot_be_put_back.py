@@ -1,6 +1,6 @@
 """One node of three is restarted with the new build, which refuses its peers. The old build then refuses that node's folder.
 
-OLD_RUNNEL names the build of 4c8de10f. With CONTROL=1 the node is restarted with the old build both times. The promise (docs/operate/operations.md,
+OLD_RUNNEL names the build of 4c8de10f. With CONTROL=1 the node is restarted with the old build both times. The promise (docs/operate,
 "Restart or upgrade"): a node refuses a peer that it can't understand "and changes nothing; put the other binary back".
 """
 

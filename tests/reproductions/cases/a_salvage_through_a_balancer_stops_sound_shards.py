@@ -1,6 +1,6 @@
 """Through a load balancer, `cluster salvage` gives its order to one node and then fails, which stops shards that were serving.
 
-With CONTROL=1 the command reaches the nodes directly too. The promises: the balancer's address is enough (docs/operate/operations.md),
+With CONTROL=1 the command reaches the nodes directly too. The promises: the balancer's address is enough (docs/operate),
 and shards that had a majority pause for a fraction of a second (docs/operate/disasters.md).
 """
 

@@ -1,6 +1,6 @@
 """A node gets SIGTERM while it reclaims segments in which small messages are held among large ones. Its disk's reads take 10 ms.
 
-On SIGTERM a node "always ends within 26 s" (docs/operate/operations.md). With CONTROL=1 the large messages are held too, so nothing is reclaimed.
+On SIGTERM a node "always ends within 26 s" (docs/operate). With CONTROL=1 the large messages are held too, so nothing is reclaimed.
 """
 
 import asyncio

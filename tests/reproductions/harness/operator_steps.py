@@ -1,4 +1,4 @@
-"""The steps of docs/operate/operations.md that several cases take."""
+"""The steps of docs/operate that several cases take."""
 import asyncio, json, os, re, shutil, signal, time
 
 from cluster import Cluster, addr
