@@ -89,7 +89,7 @@ class _Mark:
 
 _real_local = unpatched(_thread, "_local")()
 # The threads that are destroying their hubs. An exit would end them in a greenlet, and may crash.
-_ending: set[weakref.ref[_Mark]] = set()
+_ending: set[weakref.ref[Any]] = set()
 os.register_at_fork(after_in_child=_ending.clear)
 
 
@@ -98,15 +98,16 @@ def _run_all(work: _queue.SimpleQueue[Callable[[], None] | None]) -> None:
         run()
         del run
     if patching_gevent():
-        _destroy_hub(weakref.ref(_Mark(), _ending.discard))
+        _destroy_hub(weakref.ref(_Mark()))
 
 
 def _destroy_hub(mark: weakref.ref[_Mark]) -> None:
     """Ends a real thread's use of gevent. Nothing else closes the files of its hub."""
-    _ending.add(mark)
+    # This frame outlives the thread, so it must not hold the mark itself.
+    _ending.add(entry := weakref.ref(mark(), _ending.discard))
     if _has_exited:
         # It is too late to end safely, and a daemon may wait for ever.
-        _ending.discard(mark)
+        _ending.discard(entry)
         _queue.SimpleQueue().get()
     if (hub := sys.modules["gevent._hub_local"].get_hub_if_exists()) is not None:
         hub.destroy(True)
@@ -119,7 +120,7 @@ class _ThreadUnderGevent:
         unpatched(_thread, "start_new_thread")(self._run, (run,))
 
     def _run(self, run: Callable[[], None]) -> None:
-        self._mark = weakref.ref(_Mark(), _ending.discard)
+        self._mark = weakref.ref(_Mark())
         try:
             run()
         finally:
