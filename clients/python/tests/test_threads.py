@@ -8,6 +8,7 @@ import math
 import subprocess
 import sys
 import threading
+import time
 from collections.abc import Callable, Iterator
 from types import FrameType
 from typing import Any
@@ -84,6 +85,13 @@ with runnel.blocking.Client(timeout=60) as client:
     pass
 print("closed")
 client.close()
+"""
+
+GEVENT_OPEN_SCRIPT = """
+import gevent.monkey; gevent.monkey.patch_all()
+import runnel.blocking
+
+client = runnel.blocking.Client(timeout=60)
 """
 
 GEVENT_EXIT_SCRIPT = """
@@ -486,6 +494,12 @@ def test_an_exit_under_gevent_waits_for_the_hubs_of_tokens_and_makes_none_for_lo
     assert (ran.returncode, ran.stdout) == (0, "0 lookups by gevent\nended\n"), ran.stderr
 
 
+def test_an_exit_under_gevent_with_an_open_client_prints_nothing(cluster: Cluster) -> None:
+    command = [sys.executable, "-c", GEVENT_OPEN_SCRIPT]
+    ran = subprocess.run(command, env=cluster.environment(), capture_output=True, text=True, timeout=PATIENCE)
+    assert (ran.returncode, ran.stderr) == (0, "")
+
+
 def test_another_real_thread_can_close_a_client_under_gevent(cluster: Cluster) -> None:
     command = [sys.executable, "-c", GEVENT_OTHER_THREAD_SCRIPT]
     ran = subprocess.run(command, env=cluster.environment(), capture_output=True, text=True, timeout=PATIENCE)
@@ -503,6 +517,40 @@ def test_a_commit_does_not_pass_over_what_a_forgotten_thread_has_taken(shared: b
         hold.suspend(0)
         assert [hold.next().text, hold.next().text] == ["1", "2"]
         hold.commit(hold.next())
+
+
+def test_a_commit_does_not_pass_over_what_an_earlier_job_of_its_thread_has_taken(
+    shared: blocking.Client,
+) -> None:
+    shared.append("pooled", ["1", "2", "3", "4"])
+    with shared.attach("pooled") as hold, concurrent.futures.ThreadPoolExecutor(1) as executor:
+        executor.submit(lambda: [hold.next(), hold.commit(hold.next())]).result()
+        executor.submit(hold.next)
+        last = executor.submit(hold.next).result()
+        with pytest.raises(runnel.Refused, match="pass over"):
+            executor.submit(hold.commit, last).result()
+
+
+def test_a_commit_does_not_pass_over_what_an_ended_thread_of_its_number_has_taken(
+    shared: blocking.Client,
+) -> None:
+    shared.append("reused", ["1", "2"])
+    outcomes: list[object] = []
+
+    def commit_the_next() -> None:
+        try:
+            outcomes.append(hold.commit(hold.next()))
+        except runnel.Refused:
+            outcomes.append("refused")
+
+    with shared.attach("reused") as hold:
+        for work in (hold.next, commit_the_next):
+            thread = threading.Thread(target=work)
+            thread.start()
+            thread.join()
+            # The system gives a number out again only once its thread has gone.
+            time.sleep(0.05)
+    assert outcomes == ["refused"]
 
 
 def test_a_bad_argument_always_raises_under_gevent() -> None:

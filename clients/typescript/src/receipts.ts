@@ -69,9 +69,8 @@ export class Receipts {
   checkCommit({ life, seq }: Pick<Position, "life" | "seq">): void {
     let covered = 0;
     for (const { position, receipt } of this.#given) {
-      const order = position.life - life || position.seq - seq;
-      if (order > 0) break;
-      if (order < 0 && receipt.isPassedOn && !receipt.isRead)
+      if ((position.life - life || position.seq - seq) > 0) break;
+      if (receipt.isPassedOn && !receipt.isRead)
         throw new Refused(
           "BAD_REQUEST",
           `this would pass over the message ${position}, which \`next\` gave out and nothing has read; ` +

@@ -7,6 +7,9 @@ message. A message counts as seen once anything of it has been read, or if its t
 from __future__ import annotations
 
 import asyncio
+import inspect
+import sys
+import weakref
 from contextvars import ContextVar
 from typing import Any
 
@@ -14,8 +17,27 @@ from ._errors import Refused
 from ._values import Message
 from .wire.codes import Code
 
-# Stands for the thread or greenlet on whose behalf the current task makes a blocking call.
+# Stands for the code on whose behalf the current task makes a blocking call.
 blocking_caller: ContextVar[object] = ContextVar("blocking_caller", default=None)
+_own_identity: ContextVar[object] = ContextVar("own_identity", default=None)
+
+
+def identify_caller() -> object:
+    """Stands for the calling thread, greenlet or executor's job. Threads' numbers are reused."""
+    # Python 3.10 can raise a signal's exception between a call's return and the assignment of its result.
+    # There, a caller that has been given a message has not always got it.
+    if sys.version_info < (3, 11):
+        return object()
+    # An executor's jobs share their thread's context. Its outermost `run` is that of the job.
+    frame, job = inspect.currentframe(), None
+    while frame := frame and frame.f_back:
+        if frame.f_code.co_name == "run" and frame.f_globals.get("__name__") == "concurrent.futures.thread":
+            job = frame
+    if job:
+        return weakref.ref(job.f_locals["self"])
+    if _own_identity.get() is None:
+        _own_identity.set(object())
+    return _own_identity.get()
 
 
 class _Unread(Message):
@@ -56,7 +78,7 @@ class Receipts:
         for message, position, taker in given:
             if position > (life, seq):
                 break
-            if type(message) is _Unread and position < (life, seq) and taker != caller:
+            if type(message) is _Unread and taker != caller:
                 raise Refused(
                     Code.BAD_REQUEST,
                     f"this would pass over the message {position}, which was taken and never read; "

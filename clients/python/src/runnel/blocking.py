@@ -12,7 +12,6 @@ import contextlib
 import functools
 import inspect
 import sys
-import threading
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterator
 from typing import Any, Concatenate, Generic, ParamSpec, TypeVar, cast, overload
 
@@ -21,7 +20,7 @@ import runnel
 from ._engine import Engine
 from ._errors import EndOfChannel, Error, Refused, Unknown
 from ._paging import Paged
-from ._receipts import blocking_caller
+from ._receipts import blocking_caller, identify_caller
 from ._spawning import (
     handler_threads,
     is_exiting,
@@ -56,9 +55,7 @@ class _Call(Errand[Any]):
         self._engine, self._call, self._undo = engine, call, undo
         self._task: asyncio.Task[Any] | None = None
         self._is_abandoned = False
-        # Python 3.10 can raise a signal's exception between a call's return and the assignment of its result.
-        # There, a thread that has been given a message has not always got it.
-        self._caller = threading.get_ident() if sys.version_info >= (3, 11) else object()
+        self._caller = identify_caller()
 
     def run(self) -> Any:
         """Makes the call from the application's thread, and waits for its result.
