@@ -236,10 +236,13 @@ async def kill_the_agents(*tabs: Page) -> None:
     [
         (["Approve", "Decline"], "completed", 0),
         (["Approve", "Stop"], "stopped", 0),
+        (["Approve", "reload", "Decline"], "completed", 0),
         (["Approve", "reload", "Stop", "reload"], "stopped", 0),
         (["Decline", "Approve", "reload"], "completed", 1),
         (["Approve", "other tab", "Decline"], "completed", 0),
         (["Approve", "other tab", "Stop"], "stopped", 0),
+        (["Approve", "leave", "other tab", "Decline", "return"], "completed", 0),
+        (["Approve", "leave", "other tab", "Stop", "return"], "stopped", 0),
     ],
     ids=str,
 )
@@ -264,9 +267,13 @@ async def test_the_last_click_counts_while_the_servers_are_dead(
     for name in clicks:
         if name == "other tab":
             tab = other
+        elif name in ("leave", "return"):
+            await page.goto("about:blank" if name == "leave" else other.url)
         else:
             await (tab.reload() if name == "reload" else click(tab, name))
-    if tab is other:
+    if "return" in clicks:
+        await expect(page.locator("#notice")).to_contain_text("Your approval did not count")
+    elif tab is other:
         await expect(row.locator(".reply")).to_contain_text("Your approval did not count")
     is_over.set()
     await expect(row).to_have_attribute("data-status", status)
@@ -285,7 +292,7 @@ async def test_a_reply_that_may_have_arrived_cannot_be_declined(page: Page, tmp_
     await expect(page.get_by_role("button", name="Decline")).to_be_disabled()
     await click(page, "Stop")
     await page.reload()
-    await expect(row.locator(".reply")).to_contain_text("although a stop has replaced it")
+    await expect(row.locator(".reply")).to_contain_text("may have arrived (a stop has replaced it)")
     await page.unroute_all()
     await expect(row).to_have_attribute("data-status", "stopped")
     await expect(row.locator(".reply")).to_have_text("Your approval did not count: the turn ended first.")
@@ -305,6 +312,45 @@ async def test_a_reply_that_may_have_arrived_cannot_be_declined(page: Page, tmp_
     await expect(row.locator(".steps")).to_have_text("Steps that ran: plan, refund")
     await expect(row.locator(".reply")).to_be_empty()
     assert refunds(tmp_path) == 1
+
+
+async def test_no_tab_offers_to_decline_what_another_may_have_approved(page: Page, tmp_path: Path) -> None:
+    await ask_for_a_refund(page)
+    tabs = [await page.context.new_page() for _ in range(2)]
+    await tabs[0].goto(page.url)
+    await expect(tabs[0].get_by_role("button", name="Decline")).to_be_enabled()
+    held: list[Route] = []
+    await page.route(REPLY, lambda route: held.append(route))
+    await click(page, "Approve")
+    await until(lambda: held)
+    await tabs[1].goto(page.url)
+    for tab in tabs:
+        await expect(tab.locator(".reply")).to_contain_text("may have arrived (another tab has sent it)")
+        await expect(tab.get_by_role("button", name="Decline")).to_be_disabled()
+    await page.close()
+    await click(tabs[1], "Approve")
+    for tab in tabs:
+        await expect(tab.locator("article")).to_have_attribute("data-status", "completed")
+        await expect(tab.locator(".reply")).to_be_empty()
+    assert refunds(tmp_path) == 1
+
+
+async def test_a_stop_replaces_a_reply_in_a_page_that_was_refused(page: Page, tmp_path: Path) -> None:
+    row = await ask_for_a_refund(page)
+    status = 503
+    await page.route(re.compile("/(events|reply|stop)"), lambda route: route.fulfill(status=status))
+    await kill_the_agents(page)
+    await click(page, "Approve")
+    status = 401
+    await expect(page.locator("main")).to_have_attribute("data-connection", "closed")
+    async with page.expect_response(re.compile("/stop$")):
+        await click(page, "Stop")
+    # The user logs in again.
+    await page.unroute_all()
+    await page.reload()
+    await expect(row).to_have_attribute("data-status", re.compile("waiting|stopped|completed"))
+    await expect(row.locator(".reply")).to_contain_text("Your approval did not count")
+    assert refunds(tmp_path) == 0
 
 
 async def test_a_reply_that_loses_to_another_device_is_reported(page: Page, tmp_path: Path) -> None:

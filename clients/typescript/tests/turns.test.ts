@@ -11,7 +11,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { context, propagation, trace } from "@opentelemetry/api";
 import { NodeTracerProvider } from "@opentelemetry/sdk-trace-node";
 
-import { Conversation } from "../dist/turns/browser.js";
+import { Conversation, type ConversationOptions } from "../dist/turns/browser.js";
 import type { Handler, ServeOptions, Turn, TurnEvent, TurnState } from "../dist/turns/index.js";
 import {
   Busy,
@@ -1202,9 +1202,11 @@ function pageOf(
   t: TestContext,
   turns: Turns<string>,
   refuse: (url: string, body: unknown) => number | false,
+  options: ConversationOptions = {},
 ) {
   const handle = fetchHandler(turns, OPEN);
   const page = new Conversation<string>("http://app/c", () => {}, {
+    ...options,
     onError() {},
     async fetch(url, init) {
       const status = refuse(url, init.body);
@@ -1255,6 +1257,57 @@ test("a page repeats only its last reply, and reports what became of the first",
     await sees(waiting.id, { text: "second" });
     await until(() => !page.pendingReplies.length);
   }
+});
+
+/** Like `sessionStorage`, with room for values of `most` characters. */
+function storageOf(items = new Map<string, string>()) {
+  return {
+    most: Infinity,
+    getItem: (key: string) => items.get(key) ?? null,
+    setItem(key: string, value: string) {
+      if (value.length > Math.max(this.most, items.get(key)?.length ?? 0)) throw new Error("it is full");
+      items.set(key, value);
+    },
+  };
+}
+
+test("a stop that is repeated after a reload ends one turn", async (t) => {
+  const { turns, serve, sees } = await setUp(t);
+  serve(async function* (turn) {
+    yield String(await turn.wait("approval"));
+  });
+  const waiting = await sees(await turns.send("c", "first"), { status: "waiting" });
+  const [next, storage] = [await turns.send("c", "second"), storageOf()];
+  const before = pageOf(t, turns, () => 503, { storage });
+  before.reply(waiting, true).catch(() => {});
+  before.close();
+
+  // The stop names no turn, since the page has seen none. It gets through only after its repeat has.
+  let [isAway, isHeldUp] = [true, true];
+  const isUnnamed = (body: unknown) => !!body && !String(body).includes(waiting.id);
+  const page = pageOf(t, turns, (_, body) => (isAway || (isHeldUp && isUnnamed(body))) && 503, { storage });
+  const stopped = page.stop();
+  isAway = false;
+  await sees(waiting.id, { status: "stopped" });
+  isHeldUp = false;
+  await stopped;
+  await turns.reply("c", (await sees(next, { status: "waiting" })).id, "alive");
+  await sees(next, { text: "alive" });
+});
+
+test("a full storage keeps no reply that a stop has replaced", async (t) => {
+  const { turns, serve, sees } = await setUp(t);
+  t.mock.method(console, "warn", () => {});
+  serve(async function* (turn) {
+    yield String(await turn.wait("approval"));
+  });
+  const [waiting, storage] = [await sees(await turns.send("c", "?"), { status: "waiting" }), storageOf()];
+  const before = pageOf(t, turns, (url) => (url.endsWith("stop") ? 403 : 503), { storage });
+  before.reply(waiting, true).catch(() => {});
+  storage.most = 0;
+  await rejects(before.stop(waiting.id));
+  before.close();
+  equal(pageOf(t, turns, () => 503, { storage }).pendingReply(waiting), undefined);
 });
 
 test("a stopped turn shows every step that ran, also one whose result was never stored", async (t) => {

@@ -36,6 +36,7 @@ function draw() {
   const unseen = chat.turns.length ? undefined : chat.pendingReplies.findLast(({ status }) => status !== "lost");
   const notices = { connecting: `Connecting… ${noteOnReply(unseen)}`.trim(), closed: `This conversation can't be opened: ${watchError}` };
   $("#notice").textContent = notices[chat.connection] ?? actionError;
+  drawChange($("#change"), unseen);
   $("main").dataset.connection = chat.connection;
   $("#stop").disabled = isStopOnItsWay || !(chat.current || unseen);
   if (isAtEnd) scroller.scrollTop = scroller.scrollHeight;
@@ -54,13 +55,21 @@ function drawTool(box, turn) {
   }
 }
 
+// Offers the other answer in place of an unsent reply whose turn has not loaded.
+function drawChange(button, reply) {
+  const turn = reply && { id: reply.id, cursor: reply.cursor, wait: { name: reply.name } };
+  button.hidden = reply?.status !== "unsent" || !chat.canReply(turn, !reply.value);
+  button.textContent = reply?.value ? "Decline" : "Approve";
+  button.onclick = once(() => chat.reply(turn, !reply.value).catch(() => {}));
+}
+
 function noteOnReply(reply) {
   if (!reply) return "";
   const [what, other] = reply.value ? ["Your approval", "declined"] : ["Your refusal", "approved"];
   return {
     unsent: `${what} has not been sent yet, so you can still change it.`,
     sending: `${what} may have arrived, so this can no longer be ${other}.`,
-    unknown: `${what} may have arrived, although ${reply.error}.`,
+    unknown: `${what} may have arrived (${reply.error}), so this can no longer be ${other}.`,
     sent: `${what} has arrived.`,
     failed: `${what} did not count: ${reply.error}.`,
     lost: `${what} did not count: ${reply.error}.`,

@@ -84,10 +84,12 @@ export interface PendingReply {
   cursor: string;
   name: string;
   value: unknown;
+  /** When it was made, by `Date.now()`. */
+  at: number;
   /**
    * - `unsent`: it has not left the page, so a later reply or stop replaces it.
    * - `sending`: it may have arrived, and is repeated until that is known.
-   * - `unknown`: it may have arrived, but is not repeated.
+   * - `unknown`: it may have arrived, but this page does not repeat it.
    * - `sent`: it has counted.
    * - `failed`: it was refused or replaced, and the turn may still be waiting.
    * - `lost`: the wait has ended without it.
@@ -138,12 +140,16 @@ const UNFINISHED: readonly Status[] = ["queued", "running", "postponed", "waitin
 
 /** Ends the sending of a reply with success. */
 const COUNTED = Symbol("counted");
+/** The `error` of a reply that this page has only heard of. */
+const OF_ANOTHER_TAB = "another tab has sent it";
 
 /** Tells the route's own answer from another success, such as a login page after a redirect. */
 type IsReceipt = (status: number, body: string) => boolean;
 type WaitName = Pick<PendingReply, "cursor" | "name">;
 /** A reply, or without a `name` a stop. A stop without an `id` may be meant for any turn. */
 type Click = { id: string | undefined; name?: string; value?: unknown };
+/** What a tab tells the others: a click, a reply's new status, or that it has just loaded and may have missed both. */
+type TabNews = { click?: Click; reply?: PendingReply; hasLoaded?: true };
 
 /** The server answered with an error. A message that was rejected because a turn is unfinished gets 409. */
 export class HttpError extends Error {
@@ -228,7 +234,8 @@ interface Courier {
   connection(): Conversation["connection"];
   /** Makes one attempt. `onLeaving` is called just before the request leaves the page. */
   post(reply: PendingReply, signal: AbortSignal, onLeaving: () => void): Promise<void>;
-  onChange(): void;
+  /** Is given the reply that has changed, unless that has been removed. */
+  onChange(reply: PendingReply | undefined): void;
 }
 
 /**
@@ -246,8 +253,7 @@ class Replies {
   constructor(stored: PendingReply[], courier: Courier) {
     [this.all, this.#courier] = [stored, courier];
     // A failure shows in `all`.
-    for (const reply of stored)
-      if (reply.status === "unsent" || reply.status === "sending") this.#start(reply).catch(() => {});
+    for (const reply of stored.filter(isOwed)) this.#start(reply).catch(() => {});
   }
 
   find(wait: WaitName): PendingReply | undefined {
@@ -270,6 +276,17 @@ class Replies {
       if (name === undefined) this.#withdraw(reply, "a stop has replaced it");
       else if (name === reply.name && !isSameJson(value, reply.value))
         this.#withdraw(reply, "a later reply has replaced it");
+    }
+  }
+
+  /** Takes note of another tab's reply. If that may have arrived, it cannot be called back from here either. */
+  hear(theirs: PendingReply): void {
+    if ((this.find(theirs)?.at ?? Infinity) < theirs.at) this.overrule(theirs);
+    const mine = this.find(theirs);
+    if (!mayHaveArrived(theirs)) {
+      if (mine?.error === OF_ANOTHER_TAB && mine.at === theirs.at) this.#set(mine, undefined);
+    } else if (!mine || mine.status === "failed") {
+      this.#set(theirs, { ...theirs, status: "unknown", error: OF_ANOTHER_TAB });
     }
   }
 
@@ -297,7 +314,7 @@ class Replies {
   }
 
   #withdraw(reply: PendingReply, why: string): void {
-    if (this.#deliveries.has(keyOf(reply))) this.#giveUp(reply, new HttpError(409, why));
+    if (isOwed(reply)) this.#giveUp(reply, new HttpError(409, why));
   }
 
   #giveUp(reply: PendingReply, cause: Error): void {
@@ -314,7 +331,7 @@ class Replies {
 
   #set(wait: WaitName, reply: PendingReply | undefined): void {
     this.all = [...this.all.filter((old) => keyOf(old) !== keyOf(wait)), ...(reply ? [reply] : [])];
-    this.#courier.onChange();
+    this.#courier.onChange(reply);
   }
 
   #start(reply: PendingReply): Promise<void> {
@@ -386,11 +403,13 @@ export class Conversation<Content = unknown> {
   #lastSent: string | undefined;
   /** The parents that this page's messages have named, so that an edit which is sent again stays an edit. */
   readonly #parents = new Map<string, string | null | undefined>();
-  /** The turns whose stops have had no clear answer yet. They are stopped again whenever the page connects. */
-  readonly #owedStops: Set<string>;
+  /** The keys of the stops that have had no clear answer yet, by their turns. They are repeated whenever the page connects. */
+  readonly #owedStops: Map<string, string>;
   readonly #replies: Replies;
   /** Carries clicks between this browser's tabs, since a tab must not send what the user has overruled in another. */
   readonly #tabs: InstanceType<typeof BroadcastChannel> | undefined;
+  /** Whether `close` has been called. After a mere final error, clicks are still stored and heard. */
+  #isRetired = false;
 
   /**
    * @param url The conversation's address, such as `/chat/42`.
@@ -406,15 +425,19 @@ export class Conversation<Content = unknown> {
     this.#fetch = options.fetch ?? ((url, init) => fetch(url, init));
     this.#options = options;
     const stored = (kind: string) => JSON.parse(options.storage?.getItem(`${kind} ${url}`) ?? "[]");
-    this.#owedStops = new Set(stored("runnel-stops"));
+    this.#owedStops = new Map(stored("runnel-stops"));
     this.#replies = new Replies(stored("runnel-replies"), {
       connection: () => this.connection,
       post: (reply, signal, onLeaving) => this.#postReply(reply, signal, onLeaving),
-      onChange: () => this.#saveClicks(),
+      onChange: (reply) => {
+        if (reply) this.#tellTabsOf(reply);
+        this.#saveClicks();
+      },
     });
     if (document && globalThis.BroadcastChannel) {
       this.#tabs = new BroadcastChannel(`runnel ${new URL(url, document.baseURI)}`);
-      this.#tabs.onmessage = (event) => this.#replies.overrule((event as { data: Click }).data);
+      this.#tabs.onmessage = (event) => this.#hear((event as { data: TabNews }).data);
+      this.#tellTabs({ hasLoaded: true });
       // Node.js with a simulated DOM would otherwise never exit.
       this.#tabs.unref?.();
     }
@@ -473,8 +496,8 @@ export class Conversation<Content = unknown> {
     if (!wait) throw new HttpError(409, "the turn is not waiting");
     const click = { id, name: wait.name, value: JSON.parse(JSON.stringify(value) ?? "null") };
     if (click.value === null) throw new HttpError(400, "a reply cannot be null, which stands for a timeout");
-    this.#tellTabs(click);
-    return this.#replies.add({ ...click, cursor, status: "unsent" });
+    this.#tellTabs({ click });
+    return this.#replies.add({ ...click, cursor, at: Date.now(), status: "unsent" });
   }
 
   /** This page's replies that their turns do not show as having counted, oldest first. Each change makes a new array. */
@@ -541,16 +564,16 @@ export class Conversation<Content = unknown> {
     // After a reload, a reply may be known before its turn is.
     const meant = id ?? seen ?? this.pendingReplies.find(isUndecided)?.id;
     this.#replies.overrule({ id: meant });
-    this.#tellTabs({ id: meant });
-    if (meant !== undefined) this.#owedStops.add(meant);
+    this.#tellTabs({ click: { id: meant } });
+    const key = randomId();
+    if (meant !== undefined) this.#owedStops.set(meant, key);
     this.#saveClicks();
     const patienceMs = seen === undefined ? Infinity : seen === id ? 0 : STOP_WAIT_MS;
     const made = this.#inOrder(patienceMs, (isOvertaking) => {
       // A stop that overtakes a message must name its turn, or it might end that message's instead.
       const named = isOvertaking ? seen : id;
-      const key = named ?? randomId();
       const body = JSON.stringify(named === undefined ? { key } : { id: named });
-      return this.#post("stop", key, body, (status) => status === 204);
+      return this.#post("stop", named ?? key, body, (status) => status === 204);
     });
     const ended = made.catch((error: unknown) => error);
     this.#stops.set(meant, ended);
@@ -561,6 +584,8 @@ export class Conversation<Content = unknown> {
 
   /** Stops watching. The answers go on without this reader. */
   close(): void {
+    this.#isRetired = true;
+    this.#tabs?.close();
     this.#setConnection("closed");
     this.#stream?.abort();
   }
@@ -573,39 +598,57 @@ export class Conversation<Content = unknown> {
     return this.pending.some((message) => message.id === id);
   }
 
-  #tellTabs(click: Click): void {
-    if (!this.#isClosed) this.#tabs?.postMessage(click);
+  #tellTabs(news: TabNews): void {
+    if (!this.#isRetired) this.#tabs?.postMessage(news);
+  }
+
+  #tellTabsOf(reply: PendingReply): void {
+    if (reply.error !== OF_ANOTHER_TAB) this.#tellTabs({ reply });
+  }
+
+  #hear({ click, reply, hasLoaded }: TabNews): void {
+    if (click) this.#replies.overrule(click);
+    if (reply) {
+      this.#replies.hear(reply);
+      this.#replies.settle(this.turns, false);
+    }
+    if (!hasLoaded) return;
+    for (const id of this.#owedStops.keys()) this.#tellTabs({ click: { id } });
+    for (const own of this.pendingReplies) this.#tellTabsOf(own);
   }
 
   #saveClicks(): void {
     // A request that ends after `close` must not overwrite what a newer `Conversation` has stored.
-    if (!this.#isClosed) {
-      this.#store("runnel-replies", this.pendingReplies);
+    if (!this.#isRetired) {
+      // If the storage is full, it must not keep a reply that has been replaced.
+      if (!this.#store("runnel-replies", this.pendingReplies)) this.#store("runnel-replies", []);
       this.#store("runnel-stops", [...this.#owedStops]);
     }
     this.#tellStatus();
   }
 
-  #store(kind: string, items: unknown[]): void {
+  #store(kind: string, items: unknown[]): boolean {
     try {
       this.#options.storage?.setItem(`${kind} ${this.#url}`, JSON.stringify(items));
+      return true;
     } catch (error) {
       // A full storage must not keep anything from being sent.
       console.warn("runnel: a reload would lose what is pending:", error);
+      return false;
     }
   }
 
   #repeatStops(): void {
-    for (const id of [...this.#owedStops]) {
+    for (const [id, key] of [...this.#owedStops]) {
       const turn = this.turns.find((turn) => turn.id === id);
-      if (turn && UNFINISHED.includes(turn.status) && !turn.stopping) this.#stopAgain(id);
+      if (turn && UNFINISHED.includes(turn.status) && !turn.stopping) this.#stopAgain(id, key);
       else if (this.#owedStops.delete(id)) this.#saveClicks();
     }
   }
 
-  /** Unlike `stop`, this is no new click, so it overrules nothing. */
-  #stopAgain(id: string): void {
-    const made = this.#post("stop", id, JSON.stringify({ id }), (status) => status === 204);
+  /** Unlike `stop`, this is no new click, so it overrules nothing. The key keeps an earlier copy from stopping the next turn. */
+  #stopAgain(id: string, key: string): void {
+    const made = this.#post("stop", id, JSON.stringify({ id, key }), (status) => status === 204);
     this.#stops.set(
       id,
       made.catch(() => {}),
@@ -626,7 +669,6 @@ export class Conversation<Content = unknown> {
   #setConnection(state: Conversation["connection"]): void {
     if (this.#isClosed || this.connection === state) return;
     this.connection = state;
-    if (state === "closed") this.#tabs?.close();
     this.#tellStatus();
   }
 
@@ -798,6 +840,11 @@ async function shownOrAfter(ms: number): Promise<void> {
 
 function keyOf({ cursor, name }: WaitName): string {
   return `${cursor} ${name}`;
+}
+
+/** Whether the reply is still to be sent, by this page or after a reload. */
+function isOwed({ status }: PendingReply): boolean {
+  return status === "unsent" || status === "sending";
 }
 
 function mayHaveArrived(reply: PendingReply | undefined): boolean {

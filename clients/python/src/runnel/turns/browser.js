@@ -19,6 +19,8 @@ const HIDDEN_POLL_MS = 10_000;
 const UNFINISHED = ["queued", "running", "postponed", "waiting", "parked"];
 /** Ends the sending of a reply with success. */
 const COUNTED = Symbol("counted");
+/** The `error` of a reply that this page has only heard of. */
+const OF_ANOTHER_TAB = "another tab has sent it";
 /** The server answered with an error. A message that was rejected because a turn is unfinished gets 409. */
 export class HttpError extends Error {
     status;
@@ -98,9 +100,8 @@ class Replies {
     constructor(stored, courier) {
         [this.all, this.#courier] = [stored, courier];
         // A failure shows in `all`.
-        for (const reply of stored)
-            if (reply.status === "unsent" || reply.status === "sending")
-                this.#start(reply).catch(() => { });
+        for (const reply of stored.filter(isOwed))
+            this.#start(reply).catch(() => { });
     }
     find(wait) {
         return this.all.find((reply) => keyOf(reply) === keyOf(wait));
@@ -125,6 +126,19 @@ class Replies {
                 this.#withdraw(reply, "a stop has replaced it");
             else if (name === reply.name && !isSameJson(value, reply.value))
                 this.#withdraw(reply, "a later reply has replaced it");
+        }
+    }
+    /** Takes note of another tab's reply. If that may have arrived, it cannot be called back from here either. */
+    hear(theirs) {
+        if ((this.find(theirs)?.at ?? Infinity) < theirs.at)
+            this.overrule(theirs);
+        const mine = this.find(theirs);
+        if (!mayHaveArrived(theirs)) {
+            if (mine?.error === OF_ANOTHER_TAB && mine.at === theirs.at)
+                this.#set(mine, undefined);
+        }
+        else if (!mine || mine.status === "failed") {
+            this.#set(theirs, { ...theirs, status: "unknown", error: OF_ANOTHER_TAB });
         }
     }
     /** Takes the turns' word on what has become of the replies. A snapshot has every turn that still waits. */
@@ -154,7 +168,7 @@ class Replies {
             this.#end(reply, { ...reply, status: "lost", error }, new HttpError(409, error));
     }
     #withdraw(reply, why) {
-        if (this.#deliveries.has(keyOf(reply)))
+        if (isOwed(reply))
             this.#giveUp(reply, new HttpError(409, why));
     }
     #giveUp(reply, cause) {
@@ -169,7 +183,7 @@ class Replies {
     }
     #set(wait, reply) {
         this.all = [...this.all.filter((old) => keyOf(old) !== keyOf(wait)), ...(reply ? [reply] : [])];
-        this.#courier.onChange();
+        this.#courier.onChange(reply);
     }
     #start(reply) {
         const end = new AbortController();
@@ -243,11 +257,13 @@ export class Conversation {
     #lastSent;
     /** The parents that this page's messages have named, so that an edit which is sent again stays an edit. */
     #parents = new Map();
-    /** The turns whose stops have had no clear answer yet. They are stopped again whenever the page connects. */
+    /** The keys of the stops that have had no clear answer yet, by their turns. They are repeated whenever the page connects. */
     #owedStops;
     #replies;
     /** Carries clicks between this browser's tabs, since a tab must not send what the user has overruled in another. */
     #tabs;
+    /** Whether `close` has been called. After a mere final error, clicks are still stored and heard. */
+    #isRetired = false;
     /**
      * @param url The conversation's address, such as `/chat/42`.
      * @param onChange Is called with all the turns when they have loaded, and after each change.
@@ -258,15 +274,20 @@ export class Conversation {
         this.#fetch = options.fetch ?? ((url, init) => fetch(url, init));
         this.#options = options;
         const stored = (kind) => JSON.parse(options.storage?.getItem(`${kind} ${url}`) ?? "[]");
-        this.#owedStops = new Set(stored("runnel-stops"));
+        this.#owedStops = new Map(stored("runnel-stops"));
         this.#replies = new Replies(stored("runnel-replies"), {
             connection: () => this.connection,
             post: (reply, signal, onLeaving) => this.#postReply(reply, signal, onLeaving),
-            onChange: () => this.#saveClicks(),
+            onChange: (reply) => {
+                if (reply)
+                    this.#tellTabsOf(reply);
+                this.#saveClicks();
+            },
         });
         if (document && globalThis.BroadcastChannel) {
             this.#tabs = new BroadcastChannel(`runnel ${new URL(url, document.baseURI)}`);
-            this.#tabs.onmessage = (event) => this.#replies.overrule(event.data);
+            this.#tabs.onmessage = (event) => this.#hear(event.data);
+            this.#tellTabs({ hasLoaded: true });
             // Node.js with a simulated DOM would otherwise never exit.
             this.#tabs.unref?.();
         }
@@ -326,8 +347,8 @@ export class Conversation {
         const click = { id, name: wait.name, value: JSON.parse(JSON.stringify(value) ?? "null") };
         if (click.value === null)
             throw new HttpError(400, "a reply cannot be null, which stands for a timeout");
-        this.#tellTabs(click);
-        return this.#replies.add({ ...click, cursor, status: "unsent" });
+        this.#tellTabs({ click });
+        return this.#replies.add({ ...click, cursor, at: Date.now(), status: "unsent" });
     }
     /** This page's replies that their turns do not show as having counted, oldest first. Each change makes a new array. */
     get pendingReplies() {
@@ -393,17 +414,17 @@ export class Conversation {
         // After a reload, a reply may be known before its turn is.
         const meant = id ?? seen ?? this.pendingReplies.find(isUndecided)?.id;
         this.#replies.overrule({ id: meant });
-        this.#tellTabs({ id: meant });
+        this.#tellTabs({ click: { id: meant } });
+        const key = randomId();
         if (meant !== undefined)
-            this.#owedStops.add(meant);
+            this.#owedStops.set(meant, key);
         this.#saveClicks();
         const patienceMs = seen === undefined ? Infinity : seen === id ? 0 : STOP_WAIT_MS;
         const made = this.#inOrder(patienceMs, (isOvertaking) => {
             // A stop that overtakes a message must name its turn, or it might end that message's instead.
             const named = isOvertaking ? seen : id;
-            const key = named ?? randomId();
             const body = JSON.stringify(named === undefined ? { key } : { id: named });
-            return this.#post("stop", key, body, (status) => status === 204);
+            return this.#post("stop", named ?? key, body, (status) => status === 204);
         });
         const ended = made.catch((error) => error);
         this.#stops.set(meant, ended);
@@ -414,6 +435,8 @@ export class Conversation {
     }
     /** Stops watching. The answers go on without this reader. */
     close() {
+        this.#isRetired = true;
+        this.#tabs?.close();
         this.#setConnection("closed");
         this.#stream?.abort();
     }
@@ -423,14 +446,34 @@ export class Conversation {
     #isPending(id) {
         return this.pending.some((message) => message.id === id);
     }
-    #tellTabs(click) {
-        if (!this.#isClosed)
-            this.#tabs?.postMessage(click);
+    #tellTabs(news) {
+        if (!this.#isRetired)
+            this.#tabs?.postMessage(news);
+    }
+    #tellTabsOf(reply) {
+        if (reply.error !== OF_ANOTHER_TAB)
+            this.#tellTabs({ reply });
+    }
+    #hear({ click, reply, hasLoaded }) {
+        if (click)
+            this.#replies.overrule(click);
+        if (reply) {
+            this.#replies.hear(reply);
+            this.#replies.settle(this.turns, false);
+        }
+        if (!hasLoaded)
+            return;
+        for (const id of this.#owedStops.keys())
+            this.#tellTabs({ click: { id } });
+        for (const own of this.pendingReplies)
+            this.#tellTabsOf(own);
     }
     #saveClicks() {
         // A request that ends after `close` must not overwrite what a newer `Conversation` has stored.
-        if (!this.#isClosed) {
-            this.#store("runnel-replies", this.pendingReplies);
+        if (!this.#isRetired) {
+            // If the storage is full, it must not keep a reply that has been replaced.
+            if (!this.#store("runnel-replies", this.pendingReplies))
+                this.#store("runnel-replies", []);
             this.#store("runnel-stops", [...this.#owedStops]);
         }
         this.#tellStatus();
@@ -438,24 +481,26 @@ export class Conversation {
     #store(kind, items) {
         try {
             this.#options.storage?.setItem(`${kind} ${this.#url}`, JSON.stringify(items));
+            return true;
         }
         catch (error) {
             // A full storage must not keep anything from being sent.
             console.warn("runnel: a reload would lose what is pending:", error);
+            return false;
         }
     }
     #repeatStops() {
-        for (const id of [...this.#owedStops]) {
+        for (const [id, key] of [...this.#owedStops]) {
             const turn = this.turns.find((turn) => turn.id === id);
             if (turn && UNFINISHED.includes(turn.status) && !turn.stopping)
-                this.#stopAgain(id);
+                this.#stopAgain(id, key);
             else if (this.#owedStops.delete(id))
                 this.#saveClicks();
         }
     }
-    /** Unlike `stop`, this is no new click, so it overrules nothing. */
-    #stopAgain(id) {
-        const made = this.#post("stop", id, JSON.stringify({ id }), (status) => status === 204);
+    /** Unlike `stop`, this is no new click, so it overrules nothing. The key keeps an earlier copy from stopping the next turn. */
+    #stopAgain(id, key) {
+        const made = this.#post("stop", id, JSON.stringify({ id, key }), (status) => status === 204);
         this.#stops.set(id, made.catch(() => { }));
     }
     /** Replaces, adds or removes a pending message. */
@@ -475,8 +520,6 @@ export class Conversation {
         if (this.#isClosed || this.connection === state)
             return;
         this.connection = state;
-        if (state === "closed")
-            this.#tabs?.close();
         this.#tellStatus();
     }
     /** It comes later, so that the callback never runs inside the constructor or breaks a request. */
@@ -658,6 +701,10 @@ async function shownOrAfter(ms) {
 }
 function keyOf({ cursor, name }) {
     return `${cursor} ${name}`;
+}
+/** Whether the reply is still to be sent, by this page or after a reload. */
+function isOwed({ status }) {
+    return status === "unsent" || status === "sending";
 }
 function mayHaveArrived(reply) {
     return reply?.status === "sending" || reply?.status === "unknown" || reply?.status === "sent";
