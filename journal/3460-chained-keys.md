@@ -62,4 +62,4 @@ Leaders reseal every extent once, and then log `Resealed(NEVER)`. A new shard ge
 The leader refuses, and not the log, so old entries replay as they did. Resealing only on demand would spare the bucket's traffic, but a shorter `history` and a late group would then depend on the bucket for good.
 
 Two ways remain while the bucket has not taken the new pack: the extent was cut before the upgrade, or a late group commits into it. The first has no fix (2228). To stop the second, a commit would have to be refused,
-or a new group would get nothing for as long as resealing takes. Erasure then waits and says so, as it did.
+or a new group would get nothing for as long as resealing takes. Erasure then waits and says so, as it did. [3580](3580-breaking-the-chained-keys.md) closes both with a refusal and an upgrade step.

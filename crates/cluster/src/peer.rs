@@ -344,6 +344,9 @@ pub struct TopicsInForce {
     /// The topics whose stamps have yet to be split for a new `history`, each with the newest version for which they have been.
     #[prost(btree_map = "uint32, uint64", tag = "4")]
     pub unsplit: std::collections::BTreeMap<u32, u64>,
+    /// Whether the shard may have extents of format 6 or 7 in the bucket.
+    #[prost(bool, tag = "5")]
+    pub has_single_keys: bool,
 }
 
 /// What counts against a topic's limits.

@@ -10,7 +10,8 @@
 //! So when an extent is **cut**, by the death of its first messages, each replica erases those by hashing, and needs no bucket.
 //!
 //! Formats 6 and 7 gave an extent a **single key**, which must stay while any of its messages lives. So a leader **reseals** all such
-//! extents with chained keys, and logs `Resealed` when none is left. Until then it takes no trim or `history` that would cut one.
+//! extents with chained keys, and logs `Resealed` when none is left. Until then it takes no trim or `history` that would cut one,
+//! and no topic gets a new group.
 //!
 //! A failure at any step leaves at most a pack that no record names. No node deletes a pack. An operator's prune does, if no record
 //! names it and [none ever will](Summary::has_decided). `docs/operate/cold-history.md` is the operator's guide.
@@ -32,6 +33,9 @@ use crate::summary::Summary;
 
 /// Messages are worth moving only if their topic keeps them for over so many times `cold_after`.
 const MIN_RETENTION_FACTOR: u64 = 4;
+
+/// The counter of the shards that a node leads and has yet to reseal.
+pub const UNRESEALED_SHARDS: &str = "unresealed_shards";
 
 /// Whether a topic's messages move to the bucket.
 pub fn turns_cold(topic: &Topic, cold_after: u64) -> bool {

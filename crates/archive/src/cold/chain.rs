@@ -104,6 +104,12 @@ pub fn open_extent(extent: &ColdExtent, sealed: &[u8]) -> Result<Bytes, Error> {
     opened.map(Bytes::from).map_err(|why| Error::damaged(Path::new(&extent.pack.to_string()), why))
 }
 
+/// Whether an extent has the bytes that it was sealed with. That takes a fraction of the time of opening it.
+pub fn is_intact(extent: &ColdExtent, sealed: &[u8]) -> bool {
+    let living = extent.erased.map_or(0, |erased| extent.count - erased);
+    decrypt(Keys::derive(extent.key, living as usize).outer, &mut sealed.to_vec()).is_ok()
+}
+
 fn open_pieces(bytes: &[u8], count: u32, keys: &Keys) -> Result<Vec<u8>, Malformed> {
     let mut reader = Reader(bytes);
     let [tag] = reader.array()?;

@@ -1,6 +1,6 @@
 //! Copies packs to a backup, and from there to a restored cluster's folder.
 //!
-//! A copy keeps its pack's name and bytes. It is checked as a node checks the original, by opening each extent with the key in its
+//! A copy keeps its pack's name and bytes. It is checked as a node checks the original, by decrypting each extent with the key in its
 //! channel's record. So no change goes unnoticed, and damage costs only the extents that it touches.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -13,7 +13,7 @@ use runnel_model::cold::{ColdExtent, PackId};
 use runnel_model::summary::Summary;
 use runnel_proto::wire::Cluster;
 
-use super::chain::open_extent;
+use super::chain::is_intact;
 use super::folder::{open_objects, try_bucket};
 use super::referrers::RESTORED;
 use crate::draft::Draft;
@@ -162,8 +162,7 @@ fn read_pack(objects: &Objects, name: &str) -> Result<Bytes, Error> {
 fn unreadable(pack: &[u8], extents: &[ColdExtent]) -> Vec<u32> {
     let opens = |extent: &ColdExtent| {
         let range = extent.range();
-        pack.get(range.start as usize..range.end as usize)
-            .is_some_and(|sealed| open_extent(extent, sealed).is_ok())
+        pack.get(range.start as usize..range.end as usize).is_some_and(|sealed| is_intact(extent, sealed))
     };
     extents.iter().filter(|it| !opens(it)).map(|extent| extent.offset).collect()
 }

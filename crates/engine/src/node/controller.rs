@@ -1,7 +1,7 @@
 //! What a node with a seat in the control group does about the other nodes: it keeps count of their
 //! silence and, while it leads, proposes what [`control::review`] makes of all that it has heard.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use runnel_cluster::control::{self, MAX_MEMBERS, News, Sighting};
@@ -92,7 +92,7 @@ impl Node {
     pub(super) fn topics_in_force(&self) -> impl Iterator<Item = TopicsInForce> {
         self.workers.shards().filter_map(|replica| {
             let leader = replica.leader().filter(|it| it.is_established())?;
-            Some(leader.topics_in_force(replica.state.summary.topics_version))
+            Some(leader.topics_in_force(&replica.state.summary))
         })
     }
 
@@ -127,6 +127,14 @@ impl Node {
         self.with_leader(ShardId::CONTROL, |mut seat| seat.confirm_topics(oldest));
     }
 
+    /// Whether some leader of each shard has said that it has no extent with a single key. None can be made any more.
+    fn are_all_resealed(&self) -> bool {
+        let reported = self.view.peers.all.values().flat_map(|peer| peer.topics_in_force.iter().cloned());
+        let resealed = reported.chain(self.topics_in_force()).filter(|it| !it.has_single_keys);
+        let resealed = BTreeSet::from_iter(resealed.map(|it| it.shard as usize));
+        !resealed.is_empty() && (1..self.view.cluster.shards.len()).all(|shard| resealed.contains(&shard))
+    }
+
     pub(super) fn tick_controller(&mut self) {
         let now = self.now;
         let Some(seat) = self.workers.shard(ShardId::CONTROL) else {
@@ -134,6 +142,7 @@ impl Node {
         };
         let leads = seat.leader().is_some_and(|leader| leader.is_established());
         self.view.peers.check_topics = true;
+        self.view.is_resealed = self.view.is_resealed || self.are_all_resealed();
         let elapsed = (now - std::mem::replace(&mut self.controller.ticked_at, now)).min(HEARTBEAT + TICK);
         let silence = self.view.cluster.members.iter().map(|member| NodeId(member.id)).map(|node| {
             let before = self.controller.silence.get(&node).copied().unwrap_or_default();

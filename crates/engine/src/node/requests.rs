@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use runnel_cluster::control::salvage::GENERATION_LEAP;
 use runnel_model::channel::Evidence;
+use runnel_model::cold::UNRESEALED_SHARDS;
 use runnel_model::command::ClientId;
 use runnel_model::config::{CLIENT_SILENCE, STALL};
 use runnel_model::ids::{ConnectionId, SubjectId};
@@ -403,6 +404,7 @@ impl Node {
             0 => 0,
             time => 1 + self.view.clock.wall().saturating_sub(time) / 1_000,
         };
+        let is_unresealed = |it: &&Shard| it.leader().is_some() && it.state.summary.may_have_single_keys();
         let sizes = [
             ("cached_channels", sum(|replica| replica.state.table.channels())),
             ("cached_bytes", sum(|replica| replica.state.table.bytes() as usize)),
@@ -434,6 +436,7 @@ impl Node {
             ("refused_tokens", self.workers.local().clients.refused_tokens),
             ("forbidden", self.workers.local().clients.forbidden),
             ("connections", self.workers.local().clients.all.len() as u64),
+            (UNRESEALED_SHARDS, self.workers.shards().filter(is_unresealed).count() as u64),
         ];
         let counters = self
             .workers

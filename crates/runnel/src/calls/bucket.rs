@@ -5,7 +5,8 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use bytesize::ByteSize;
 use runnel_archive::{Error, PruneBucketOptions, PrunedPacks, RunningCluster};
-use runnel_client::{Client, Failure};
+use runnel_client::{Client, Failure, Survey};
+use runnel_model::cold::UNRESEALED_SHARDS;
 use runnel_proto::wire::Cluster;
 use serde_json::json;
 use tokio::task::spawn_blocking;
@@ -94,4 +95,15 @@ pub async fn prune(
             "waiting_packs": waiting_packs, "waiting_bytes": waiting_bytes,
         }),
     )
+}
+
+/// What status says while the leaders write an earlier release's packs again.
+pub fn resealing(survey: &Survey) -> Option<String> {
+    let shards: u64 = survey.statuses().filter_map(|it| it.counters.get(UNRESEALED_SHARDS)).sum();
+    (shards > 0).then(|| {
+        format!(
+            "Packs of an earlier release are being written to the bucket again. Shards left: {shards}. If this lasts, a \
+             node's log has the cause."
+        )
+    })
 }

@@ -13,7 +13,7 @@ use runnel_client::{
 use serde_json::{Value, json};
 
 use super::connection::{Connection, is_denial};
-use super::{erase, finalize, json};
+use super::{bucket, erase, finalize, json};
 use crate::output::{self, printable, say};
 use crate::units;
 
@@ -85,7 +85,11 @@ pub async fn status(every_shard: bool, connection: &Connection) -> Result<()> {
         Some(survey) => say!("{}\n", summary(&survey.cluster, &survey.diagnosis))?,
         None => say!("None of these nodes serves a cluster yet.\n")?,
     }
-    for note in survey.iter().flat_map(|it| [erase::laggards(it), finalize::progress(it)]).flatten() {
+    for note in survey
+        .iter()
+        .flat_map(|it| [erase::laggards(it), finalize::progress(it), bucket::resealing(it)])
+        .flatten()
+    {
         say!("{note}\n")?;
     }
     let heads = ["NODE", "ADDRESS", "ZONE", "STATE", "REPLICAS", "LEADS", "DETAIL"];

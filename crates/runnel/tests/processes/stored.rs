@@ -9,6 +9,7 @@ use std::process::Command;
 
 use runnel_bench::cluster::disk;
 use runnel_client::{Channel, Client};
+use rustix::process::Signal;
 use serde_json::Value;
 use tempfile::TempDir;
 
@@ -229,12 +230,18 @@ async fn assert_cold_history_reads_back(name: &str) {
             (file.strip_prefix(root).unwrap().to_str().unwrap(), format!("@{}", file.display()));
         until("the bucket takes a pack", async || bucket.put(key, &body).await).await;
     }
+    bucket.signal(Signal::STOP);
     let _nodes = PORTS.map(|port| {
         let mut serve = runnel(&format!("serve --data {port} --listen 127.0.0.1:{port} --join {JOIN}"));
         Running::start(bucket.introduce_to(&mut serve).current_dir(root))
     });
     until_healthy().await;
     let answers: Vec<Value> = serde_json::from_slice(&fs::read(root.join("answers.json")).unwrap()).unwrap();
+    let has_old_packs = async || run(&mut runnel("cluster status")).await.stdout.contains("earlier release");
+    let add_group = format!("topic set {} --add-group added-later", answers[0]["topic"]);
+    until("status tells of old packs", has_old_packs).await;
+    call(&add_group).await.failed(3, "earlier release");
+    bucket.signal(Signal::CONT);
     // These folders are copies from another boot, so a prune needs an operator's word.
     let prune = "cluster prune-bucket --abandon-other-copies";
     for step in ["cluster status", "cluster erase --timeout 50s", prune, "cluster prune-bucket"] {
@@ -247,6 +254,8 @@ async fn assert_cold_history_reads_back(name: &str) {
                 dry_run().await["waiting_packs"].as_u64() >= Some(old_packs)
             })
             .await;
+            until("status tells of no old packs", async || !has_old_packs().await).await;
+            until("a group can be added", async || call(&add_group).await.status == Some(0)).await;
         }
         run(bucket.introduce_much_later(&mut runnel(step))).await.ok();
         for answer in &answers {

@@ -29,7 +29,7 @@ use super::reply_to::ReplyTo;
 use super::rights::{check_rights, check_room, check_room_to_wait};
 use super::target::{Target, target, topic, topic_of_channel};
 use super::timer_queue::Timer;
-use super::topics::check_room_for_eras;
+use super::topics::check_topic_change;
 use crate::context::Deadline;
 use crate::state::{OUTCOME_BYTES, Recollection};
 
@@ -222,7 +222,7 @@ impl Leading<'_> {
                 if self.cx.rate_limit.is_disk_full() && control::adds_state(admin) {
                     return self.cx.shed(Code::DiskFull);
                 }
-                check_room_for_eras(admin, &self.cx)?;
+                check_topic_change(admin, &self.cx)?;
                 self.check_room_for_split(admin)?;
                 if let Some(runnel_proto::wire::admin::Kind::Finalize(format)) = admin.kind {
                     let newest_of =

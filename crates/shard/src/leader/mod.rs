@@ -69,6 +69,7 @@ use runnel_cluster::peer::TopicsInForce;
 use runnel_model::ids::ConnectionId;
 use runnel_model::ids::TopicId;
 use runnel_model::stats::Full;
+use runnel_model::summary::Summary;
 use runnel_model::time::Instant;
 use runnel_proto::ShardId;
 
@@ -216,9 +217,9 @@ impl Leader {
         self.parts.recounts.topics_with_excess_eras()
     }
 
-    /// What the control group is told of a shard that has this version of the topics.
-    pub fn topics_in_force(&self, version: u64) -> TopicsInForce {
-        self.parts.restamps.topics_in_force(self.shard, version)
+    /// What the control group is told of a shard.
+    pub fn topics_in_force(&self, summary: &Summary) -> TopicsInForce {
+        self.parts.restamps.topics_in_force(self.shard, summary)
     }
 
     pub fn set_voters_room(&mut self, voters: VotersRoom) {

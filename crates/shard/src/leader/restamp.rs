@@ -173,10 +173,15 @@ pub struct Restamps {
 }
 
 impl Restamps {
-    /// What the control group is told of a shard that has this version of the topics.
-    pub fn topics_in_force(&self, ShardId(shard): ShardId, version: u64) -> TopicsInForce {
+    /// What the control group is told of a shard.
+    pub fn topics_in_force(&self, ShardId(shard): ShardId, summary: &Summary) -> TopicsInForce {
         let unsplit = self.unsplit_topics.iter().map(|(topic, it)| (topic.0, it.split_version)).collect();
-        TopicsInForce { shard, version, unsplit }
+        TopicsInForce {
+            shard,
+            version: summary.topics_version,
+            unsplit,
+            has_single_keys: summary.may_have_single_keys(),
+        }
     }
 
     pub fn due(&self) -> Due {

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use runnel_client::protocol::Operation;
-use runnel_client::{Append, Code, Message, Position, Reply, ShardId, Start, TopicChange};
-use runnel_model::cold::derive_keys;
+use runnel_client::{Append, Code, Message, NEVER, Position, Reply, ShardId, Start, TopicChange};
+use runnel_model::cold::{UNRESEALED_SHARDS, derive_keys};
 use runnel_proto::wire::effects::Group;
 use runnel_proto::wire::erasure_status::Obstacle;
 use runnel_proto::wire::{Effects, Empty};
@@ -587,15 +587,82 @@ fn an_unreadable_pack_holds_up_only_the_erasure_of_its_own_key() {
 }
 
 #[test]
-#[should_panic(expected = "the single key is still on the disks")]
-fn a_single_key_that_a_late_group_has_cut_is_erased_while_the_bucket_fails() {
+fn no_group_is_added_until_every_extent_with_a_single_key_has_been_resealed() {
     play_with_bucket(|world, client| {
         assert_eq!(world.ask(client, Operation::SetEraseWithin(seconds(30))), Ok(()));
-        cut_single_key(world, client);
+        change_topic(world, client, TopicChange { history: Some(120_000), ..TopicChange::default() });
+        world.write_old_packs();
+        set_cold_after(world, client, A_YEAR);
+        let positions = converse(world, client, &chat(), 2);
+        set_cold_after(world, client, COLD_AFTER);
+        await_cold(world, 2);
+        [A, B, C].into_iter().for_each(|node| world.kill(node));
+        world.heal();
+        world.set_bucket_refuses_uploads(true);
+
+        let late =
+            TopicChange { name: "default".into(), add_groups: vec!["late".into()], ..TopicChange::default() };
+        let unresealed = |world: &World| total(world, UNRESEALED_SHARDS);
+        // The first try comes before the shard's leader has reported.
+        for _ in 0..2 {
+            assert_eq!(world.ask(client, Operation::SetTopic(late.clone())), Err(Code::Unavailable));
+            world.run_for(seconds(5));
+        }
+        assert_eq!((unresealed(world), world.cluster().topic(b"default").unwrap().group(b"late")), (1, None));
+        change_topic(world, client, TopicChange { add_groups: vec![GROUP.into()], ..TopicChange::default() });
+
+        world.set_bucket_refuses_uploads(false);
+        world.run_until("the extent has been resealed", seconds(60), |world| unresealed(world) == 0);
+        world.run_for(seconds(3));
+        assert_eq!(world.ask(client, Operation::SetTopic(late)), Ok(()));
+        let (_, hold) = world.attach(client, &chat(), "late");
+        world.await_message(hold, positions[1]);
         world.set_bucket_health(BucketHealth::Failing);
+        world.committed(hold, positions[0]);
+        world.run_for(seconds(180));
+        let resealed = world.extent_keys().len() - 1;
+        assert_eq!([0, resealed].map(|extent| oldest_key_on_disks(world, extent)), [None, Some(1)]);
+    });
+}
+
+/// These are the changelog's steps for a topic whose extents are due to be cut by time.
+#[test]
+fn a_single_key_is_not_cut_by_time_while_its_history_is_never() {
+    play_with_bucket(|world, client| {
+        assert_eq!(world.ask(client, Operation::SetEraseWithin(seconds(30))), Ok(()));
+        let history = |history| TopicChange { history: Some(history), ..TopicChange::default() };
+        change_topic(world, client, history(60_000));
+        world.write_old_packs();
+        set_cold_after(world, client, A_YEAR);
+        let positions = converse(world, client, &chat(), 2);
+        set_cold_after(world, client, COLD_AFTER);
+        await_cold(world, 2);
+        change_topic(
+            world,
+            client,
+            TopicChange { add_groups: vec!["late".into()], ..TopicChange::default() },
+        );
+        let (_, hold) = world.attach(client, &chat(), "late");
+        world.await_message(hold, positions[1]);
+        world.committed(hold, positions[0]);
+
+        change_topic(world, client, history(NEVER));
+        world.erase(client);
         world.upgrade_packs();
+        world.set_bucket_refuses_uploads(true);
+        world.run_for(seconds(100));
+        world.erase(client);
+        world.set_bucket_refuses_uploads(false);
+        world.run_until("the extent has been resealed", seconds(60), |world| {
+            total(world, UNRESEALED_SHARDS) == 0
+        });
+        assert_eq!(replay(world, client, &chat()), Ok(positions));
+
+        change_topic(world, client, history(60_000));
+        world.set_bucket_health(BucketHealth::Failing);
         world.run_for(seconds(30));
-        assert!(oldest_key_on_disks(world, 0).is_none(), "the single key is still on the disks");
+        let resealed = world.extent_keys().len() - 1;
+        assert_eq!([0, resealed].map(|extent| oldest_key_on_disks(world, extent)), [None, Some(1)]);
     });
 }
 

@@ -128,7 +128,32 @@ fn no_changed_bit_passes() {
     for at in 0..sealed.len() {
         let mut changed = sealed.clone();
         changed[at] ^= 1;
-        assert!(open_extent(&extent(&messages), &changed).is_err());
+        assert!(
+            open_extent(&extent(&messages), &changed).is_err() && !is_intact(&extent(&messages), &changed)
+        );
+        assert!(open_extent(&extent(&messages), &sealed[..at]).is_err());
+    }
+    let (mut cut, single) = (extent(&messages), ColdExtent { erased: None, ..extent(&messages) });
+    cut.erase_before(3);
+    assert!(is_intact(&cut, &sealed) && is_intact(&single, &seal_blob(KEY, b"", &mut compressor())));
+}
+
+/// A piece that just fills the room which a step was given must neither lose bytes nor take the next one's.
+#[test]
+fn pieces_of_every_size_come_back_from_both_codecs() {
+    let (mut chance, mut writer) = (StdRng::seed_from_u64(1), PieceWriter::new());
+    let lengths = (0..1_200).chain((12..18).flat_map(|bits| (1 << bits) - 2..(1 << bits) + 2));
+    let messages = Vec::from_iter(lengths.flat_map(|length| {
+        [u8::MAX, 3, 0].map(|most| Vec::from_iter((0..length).map(|_| chance.random_range(..=most))))
+    }));
+    for codec in Codec::ALL {
+        let pieces = writer.compress(codec, messages.iter().map(|it| &it[..])).unwrap();
+        let (mut reader, mut rest) = (PieceReader::new(codec).unwrap(), &pieces.bytes[..]);
+        for (message, length) in messages.iter().zip(pieces.lengths) {
+            let mut read = Vec::new();
+            reader.read(rest.split_off(..length).unwrap(), &mut read).unwrap();
+            assert!(read == *message, "{codec:?} has changed a message of {} bytes", message.len());
+        }
     }
 }
 
