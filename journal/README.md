@@ -222,6 +222,7 @@ When you add an entry, add one line for it to the list where it belongs.
 - [1482](1482-a-cheaper-client.md) Six changes cut the instructions for a token by 40%, which is short of the goal.
 - [1920](1920-writers.md) A writer streams an answer with one outcome, and every library merges commits. The goals for a token's CPU time were missed.
 - [3541](3541-stored-positions-as-conditions.md) Appends and skips check a position's generation as reads do, and positions bring their own.
+- [3590](3590-commits-of-stored-positions.md) A commit beyond what its hold has given names a generation, and the leader checks it.
 
 ## Streams and HTTP
 

@@ -119,6 +119,13 @@ func (h *holding) Commit(ctx context.Context, through Position) error {
 	return err
 }
 
+// CommitStored is like Commit, for a position from a page of that generation. Beyond what the hold has given, it is
+// refused with NOT_HELD if a restore or a salvage has undone it. The other calls count a position as from before those.
+func (h *holding) CommitStored(ctx context.Context, through Position, generation uint64) error {
+	_, err := h.ask(ctx, &wire.Call{Generation: &generation, Kind: &wire.Call_Commit{Commit: through.wire()}})
+	return err
+}
+
 // CommitSoon is like Commit, but it neither waits nor reports. The commit leaves within 250 ms, merged with
 // the next ones. If it fails, the next holder gets those messages again.
 func (h *holding) CommitSoon(through Position) {

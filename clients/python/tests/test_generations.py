@@ -117,3 +117,22 @@ async def check_stored_position(client: runnel.Client, lost: runnel.Position) ->
         await client.append("chat", expected_last=fresh, expected_unread=fresh)
     await client.append("chat", expected_last=lost, generation=info.generation)
     await client.skip("chat", page.messages[-1])
+    await check_commits(client)
+
+
+async def check_commits(client: runnel.Client) -> None:
+    async with client.attach("chat") as hold:
+        bare = await client.send("chat", "later")
+        with pytest.raises(runnel.Refused, match="restored"):
+            await hold.commit(bare)
+        await hold.commit((await client.read("chat")).end)
+        await client.send("chat", "delivered")
+        await hold.commit(await hold.next())
+    bare, lease = await client.send("chat", "last"), await client.lease("chat")
+    for call in (lease.follow, lease.commit, lambda it: lease.suspend(0, commit=it)):
+        with pytest.raises(runnel.Refused, match="restored"):
+            await call(bare)
+    after = (await lease.follow()).next_after
+    assert not (await lease.follow(after)).messages
+    await lease.commit(after)
+    assert (await client.inspect("chat")).groups["default"].unread == 0

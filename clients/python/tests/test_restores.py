@@ -32,7 +32,9 @@ class SingleNode:
     def restore(self) -> None:
         self.kill()
         archive, data = self._folder / "archive", self._folder / "restored"
-        backup = subprocess.check_output([PROGRAM, "backup", "--json", "--to", archive, self._folder / "first"])
+        backup = subprocess.check_output(
+            [PROGRAM, "backup", "--json", "--to", archive, self._folder / "first"]
+        )
         replace = ["--replace", json.loads(backup)["cluster"]]
         subprocess.run(
             [PROGRAM, "restore", *replace, "--from", archive, "--data", data, "--address", self.address],

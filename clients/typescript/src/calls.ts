@@ -33,6 +33,7 @@ export class Call<K extends CallKind = CallKind> {
   constructor(
     { topic, channel, group, token }: Subject,
     readonly kind: K,
+    generation?: bigint,
   ) {
     this.wire = {
       shard: 0,
@@ -47,6 +48,7 @@ export class Call<K extends CallKind = CallKind> {
       untaken: false,
       onBehalfOf: NOTHING,
       leaseCondition: undefined,
+      generation,
       timeout: 0,
       kind,
     };

@@ -364,7 +364,7 @@ export class Client implements AsyncDisposable {
     return limits.attemptWith(options, [...limits.GROUP_OPTIONS, "generation"], () => {
       const subject = limits.onChannel(channel, options.topic, options.group);
       const call = new Call(subject, { $case: "skip", value: limits.position(message) });
-      call.wire.skipGeneration = generationFor(options.generation, message);
+      call.wire.generation = generationFor(options.generation, message);
       return this.#engine.ask(call, ignore, options);
     });
   }

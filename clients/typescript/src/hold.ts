@@ -6,6 +6,7 @@ import type { Holding, Taker } from "./holding.js";
 import * as limits from "./limits.js";
 import { Messages } from "./messages.js";
 import { Taking } from "./receipts.js";
+import { generationFor } from "./streams.js";
 import { Finished, type Held, Message, type Paused, type Position, pausedFrom, textFrom } from "./values.js";
 
 export interface FailOptions extends CallOptions {
@@ -18,7 +19,12 @@ export interface WaitOptions {
   signal?: AbortSignal | undefined;
 }
 
-export interface SuspendOptions extends CallOptions {
+export interface CommitOptions extends CallOptions {
+  /** That of the answer which gave the position, as for `read`. What a hold has given needs none. */
+  generation?: number | undefined;
+}
+
+export interface SuspendOptions extends CommitOptions {
   /** Takes effect together with the suspension, or not at all. */
   commit?: Message | Position | undefined;
 }
@@ -127,10 +133,18 @@ export class Hold implements AsyncIterable<Message>, AsyncDisposable {
    * lower position than before changes nothing. There is no need to await it before the next message.
    * Until it is awaited, or has a `then`, it may wait up to 250 ms to be merged with the next ones.
    */
-  commit(through: Message | Position, options: CallOptions = limits.NO_OPTIONS): Promise<void> {
-    return limits.attemptWith(options, limits.CALL_OPTIONS, () =>
-      this.holding.commit(limits.positionOf(through), options),
-    );
+  commit(through: Message | Position, options: CommitOptions = limits.NO_OPTIONS): Promise<void> {
+    return limits.attemptWith(options, limits.COMMIT_OPTIONS, () => {
+      const position = limits.positionOf(through);
+      const generation = generationFor(options.generation, through);
+      if (generation === undefined) return this.holding.commit(position, options);
+      return this.holding.ask(
+        { $case: "commit", value: limits.position(through) },
+        ignore,
+        options,
+        generation,
+      );
+    });
   }
 
   /**
@@ -139,8 +153,13 @@ export class Hold implements AsyncIterable<Message>, AsyncDisposable {
    * resume.
    */
   suspend(end: number | Date, options: SuspendOptions = {}): Promise<Paused> {
-    return limits.attemptWith(options, [...limits.CALL_OPTIONS, "commit"], () =>
-      this.holding.ask(limits.suspension(end, options.commit), pausedFrom, options),
+    return limits.attemptWith(options, [...limits.COMMIT_OPTIONS, "commit"], () =>
+      this.holding.ask(
+        limits.suspension(end, options.commit),
+        pausedFrom,
+        options,
+        generationFor(options.generation, options.commit),
+      ),
     );
   }
 

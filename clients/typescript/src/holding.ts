@@ -124,11 +124,12 @@ export class Holding {
     kind: K,
     convert: (answer: AnswerTo<K>) => T,
     options: CallOptions,
+    generation?: bigint,
   ): Promise<T> {
-    this.#check(kind.$case === "suspend" && !!kind.value.commit);
-    if (kind.$case === "suspend" && kind.value.commit)
-      this.receipts.checkCommit(positionFrom(kind.value.commit));
-    const [engine, request] = [this.#engine, new Call(limits.NO_SUBJECT, kind).encode()];
+    const commit = kind.$case === "suspend" ? kind.value.commit : kind.$case === "commit" && kind.value;
+    this.#check(!!commit);
+    if (commit) this.receipts.checkCommit(positionFrom(commit));
+    const [engine, request] = [this.#engine, new Call(limits.NO_SUBJECT, kind, generation).encode()];
     const answer = engine.call(
       (call, madeAt, timeout) => engine.commands.callHold(call, madeAt, timeout, this.#id, request),
       convert,

@@ -20,7 +20,7 @@ export type {
 } from "./client.js";
 export { ConditionFailed, EndOfChannel, HoldLost, Refused, RunnelError, Unknown } from "./errors.js";
 export { History, type HistoryOptions, now } from "./history.js";
-export { type FailOptions, Hold, type SuspendOptions, type WaitOptions } from "./hold.js";
+export { type CommitOptions, type FailOptions, Hold, type SuspendOptions, type WaitOptions } from "./hold.js";
 export { Lease, type LeaseFollowOptions } from "./lease.js";
 export type { Bytes, Headers } from "./limits.js";
 export { nodeStatus, salvage, vouch } from "./node.js";

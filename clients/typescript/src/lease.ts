@@ -3,9 +3,9 @@
 import { type AnswerTo, Call, type CallOptions } from "./calls.js";
 import type { Engine } from "./engine.js";
 import { Refused, ignore } from "./errors.js";
-import type { FailOptions, SuspendOptions } from "./hold.js";
+import type { CommitOptions, FailOptions, SuspendOptions } from "./hold.js";
 import * as limits from "./limits.js";
-import { FOLLOW_OPTIONS, type FollowOptions, type Followed, follow } from "./streams.js";
+import { FOLLOW_OPTIONS, type FollowOptions, type Followed, follow, generationFor } from "./streams.js";
 import { type Held, type Message, type Paused, type Position, pausedFrom } from "./values.js";
 
 /** To go on from an answer, give its `nextAfter` and `held.round`. */
@@ -49,16 +49,26 @@ export class Lease {
   }
 
   /** See `Hold.commit`. */
-  commit(through: Message | Position, options: CallOptions = {}): Promise<void> {
-    return limits.attemptWith(options, limits.CALL_OPTIONS, () =>
-      this.#ask({ $case: "commit", value: limits.position(through) }, ignore, options),
+  commit(through: Message | Position, options: CommitOptions = {}): Promise<void> {
+    return limits.attemptWith(options, limits.COMMIT_OPTIONS, () =>
+      this.#ask(
+        { $case: "commit", value: limits.position(through) },
+        ignore,
+        options,
+        generationFor(options.generation, through),
+      ),
     );
   }
 
   /** Stops delivery for so many milliseconds or until a time, and hands back what is uncommitted. */
   suspend(end: number | Date, options: SuspendOptions = {}): Promise<Paused> {
-    return limits.attemptWith(options, [...limits.CALL_OPTIONS, "commit"], () =>
-      this.#ask(limits.suspension(end, options.commit), pausedFrom, options),
+    return limits.attemptWith(options, [...limits.COMMIT_OPTIONS, "commit"], () =>
+      this.#ask(
+        limits.suspension(end, options.commit),
+        pausedFrom,
+        options,
+        generationFor(options.generation, options.commit),
+      ),
     );
   }
 
@@ -87,7 +97,8 @@ export class Lease {
     kind: K,
     convert: (answer: AnswerTo<K>) => T,
     options: CallOptions,
+    generation?: bigint,
   ): Promise<T> {
-    return this.#engine.ask(new Call(this.#subject, kind), convert, options);
+    return this.#engine.ask(new Call(this.#subject, kind, generation), convert, options);
   }
 }

@@ -35,6 +35,7 @@ const HEADERS_RULE = "headers must be an object or a list of [name, value] pairs
 export const CALL_OPTIONS = ["timeout", "signal"];
 export const CHANNEL_OPTIONS = [...CALL_OPTIONS, "topic"];
 export const FAIL_OPTIONS = [...CALL_OPTIONS, "reason"];
+export const COMMIT_OPTIONS = [...CALL_OPTIONS, "generation"];
 export const GROUP_OPTIONS = [...CHANNEL_OPTIONS, "group"];
 
 /** The default of the calls that are made for each token, which needs no check. */

@@ -36,6 +36,13 @@ test("after a restore, only positions with their generation are met", async () =
     }
     await client.append("chat", [], { expectedLast: lost, generation: info.generation });
     await client.skip("chat", page.messages[1]!);
+    const [sent, hold] = [await client.send("chat", "later"), await client.attach("chat")];
+    await rejects(hold.commit(sent), NOT_HELD);
+    await hold.commit((await client.inspect("chat")).last!);
+    const [last, lease] = [await client.send("chat", "last"), await client.lease("chat")];
+    await rejects(lease.suspend(0, { commit: last }), NOT_HELD);
+    await lease.commit((await lease.follow()).nextAfter);
+    deepEqual((await client.inspect("chat")).unreadBytes, 0);
   } finally {
     if (node.kill("SIGKILL")) await once(node, "exit");
   }

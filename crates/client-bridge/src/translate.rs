@@ -67,9 +67,8 @@ pub(crate) fn channel(topic: Bytes, name: Bytes, group: Bytes) -> Channel {
 }
 
 pub(crate) fn operation(call: wire::Call) -> Result<Operation, Malformed> {
-    let wire::Call {
-        shard, topic, channel: name, group, token, lease_condition, skip_generation, kind, ..
-    } = call;
+    let wire::Call { shard, topic, channel: name, group, token, lease_condition, generation, kind, .. } =
+        call;
     let kind = match kind {
         None => return Ok(Operation::Ready),
         Some(Kind::List(wire::List { prefix, after, unread, .. })) => {
@@ -80,7 +79,7 @@ pub(crate) fn operation(call: wire::Call) -> Result<Operation, Malformed> {
     };
     let channel = channel(topic, name, group);
     Ok(match kind {
-        kind if token != 0 => lease_operation(channel, Token(token), kind)?,
+        kind if token != 0 => lease_operation(channel, Token(token), kind, generation.unwrap_or(0))?,
         Kind::Send(send) => Operation::Send(channel, send.body, send.headers),
         Kind::Append(append) => Operation::Append(channel, append),
         Kind::Follow(follow) => Operation::Follow(channel, follow),
@@ -91,7 +90,7 @@ pub(crate) fn operation(call: wire::Call) -> Result<Operation, Malformed> {
         },
         Kind::Suspend(suspend) => Operation::Suspend(channel, suspension(&suspend)?),
         Kind::Resume(_) => Operation::Resume(channel),
-        Kind::Skip(position) => Operation::Skip(channel, position, skip_generation),
+        Kind::Skip(position) => Operation::Skip(channel, position, generation),
         Kind::Read(read) if read.may_end_early => Operation::ReadSome(channel, start(&read), read.limit),
         Kind::Read(read) => Operation::Read(channel, start(&read), read.limit),
         Kind::Inspect(_) => Operation::Inspect(channel),
@@ -102,7 +101,12 @@ pub(crate) fn operation(call: wire::Call) -> Result<Operation, Malformed> {
     })
 }
 
-fn lease_operation(channel: Channel, token: Token, kind: Kind) -> Result<Operation, Malformed> {
+fn lease_operation(
+    channel: Channel,
+    token: Token,
+    kind: Kind,
+    generation: u64,
+) -> Result<Operation, Malformed> {
     let operation = match kind {
         Kind::Fail(fail) => {
             let reason = String::from_utf8_lossy(&fail.reason).into();
@@ -112,7 +116,7 @@ fn lease_operation(channel: Channel, token: Token, kind: Kind) -> Result<Operati
         Kind::Detach(_) => LeaseOperation::Detach,
         other => LeaseOperation::Hold(hold_operation(&other)?),
     };
-    Ok(Operation::Leased(channel, token, operation))
+    Ok(Operation::LeasedIn(channel, token, operation, generation))
 }
 
 pub(crate) fn hold_operation(kind: &Kind) -> Result<HoldOperation, Malformed> {

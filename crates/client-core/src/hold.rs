@@ -45,6 +45,8 @@ struct Activity {
     end: Option<Position>,
     /// The end that the application has taken in this round. A reattach brings it again.
     taken_end: Option<Position>,
+    /// The highest position that the application took in an earlier round, if that was handed back.
+    taken_earlier: Position,
     /// How many of the first messages the driver has copies of.
     previewed: usize,
     /// Whether the driver has copies that it must drop.
@@ -147,6 +149,11 @@ impl Hold {
     /// Whether it is not lost, and the application has taken this position or a later one in this round.
     pub fn has_given(&self, position: Position) -> bool {
         position.life > 0 && position <= self.taken && self.lost().is_none()
+    }
+
+    /// Whether the application has taken this position or a later one, in this round or in one that was handed back.
+    pub fn has_ever_given(&self, position: Position) -> bool {
+        position <= self.taken || self.activity.as_ref().is_some_and(|it| position <= it.taken_earlier)
     }
 
     pub fn uncredited(&self) -> u32 {
@@ -278,6 +285,8 @@ impl Hold {
             if activity.handed_back.is_none() {
                 activity.known_round = self.round;
             }
+            let taken = activity.taken_earlier.max(self.taken);
+            activity.taken_earlier = if taken > held.committed { taken } else { Position::START };
             self.round = held.round;
             self.taken = Position::START;
             (activity.handed_back, activity.taken_end) = (Some(held), None);
@@ -307,6 +316,7 @@ impl Hold {
             matches!(activity.state, State::Delivering)
                 && !activity.announced
                 && !activity.is_readable()
+                && activity.taken_earlier <= self.taken
                 && activity.taken_end.is_none_or(|end| end < self.taken)
         });
     }

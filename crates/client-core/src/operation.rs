@@ -42,6 +42,8 @@ pub enum Operation {
     Resume(Channel),
     /// Skips the first unread message of the channel's group, which must be this one of this generation.
     Skip(Channel, Position, Option<u64>),
+    /// Like [`Leased`](Self::Leased), for a position from an answer of this generation.
+    LeasedIn(Channel, Token, LeaseOperation, u64),
     /// Fails the lease with this token, and says why.
     FailLease(Channel, Token, String, Option<u64>),
     /// Reads a page of at most so many messages.
@@ -180,6 +182,18 @@ pub(crate) fn fail(reason: &str, round: Option<u64>, handler_died: bool) -> Kind
 }
 
 impl HoldOperation {
+    /// The position that it commits.
+    pub(crate) fn committed(self) -> Option<Position> {
+        match self {
+            HoldOperation::Commit(position) | HoldOperation::CommitAndSuspend(position, _) => Some(position),
+            _ => None,
+        }
+    }
+
+    pub(crate) fn generation_to_check(self, generation: u64) -> Option<u64> {
+        generation_to_check(self.committed()?, Some(generation))
+    }
+
     pub(crate) fn into_kind(self) -> Kind {
         match self {
             HoldOperation::Commit(position) => Kind::Commit(position),
@@ -215,10 +229,7 @@ impl Operation {
                 (channel, Kind::Append(append))
             }
             Operation::Follow(channel, mut follow) => {
-                follow.generation = match follow.start {
-                    Some(wire::follow::Start::After(after)) => generation_to_check(after, follow.generation),
-                    _ => None,
-                };
+                follow.generation = generation_of_start(&follow);
                 (channel, checked_follow(follow)?)
             }
             Operation::Lease(channel, span) => (channel, checked_lease(span)?),
@@ -227,13 +238,25 @@ impl Operation {
                 return Ok(wire::Call { lease_condition: Some(condition.into()), ..call });
             }
             Operation::Leased(channel, token, operation) => return leased(channel, token, operation),
+            Operation::LeasedIn(channel, token, mut operation, generation) => {
+                let generation = match &mut operation {
+                    LeaseOperation::Hold(operation) => operation.generation_to_check(generation),
+                    LeaseOperation::Follow(follow) => {
+                        follow.generation = follow.generation.or(Some(generation));
+                        follow.generation = generation_of_start(follow);
+                        None
+                    }
+                    LeaseOperation::Detach => None,
+                };
+                return Ok(wire::Call { generation, ..leased(channel, token, operation)? });
+            }
             Operation::Attach(channel) => (channel, Kind::Attach(wire::Attach { window, loan: None })),
             Operation::Suspend(channel, suspension) => (channel, suspension.into_kind(None)),
             Operation::Resume(channel) => (channel, Kind::Resume(Empty {})),
             Operation::Skip(channel, message, generation) => {
                 channel.check()?;
-                let skip_generation = generation_to_check(message, generation);
-                return Ok(wire::Call { skip_generation, ..channel.into_call(Kind::Skip(message)) });
+                let generation = generation_to_check(message, generation);
+                return Ok(wire::Call { generation, ..channel.into_call(Kind::Skip(message)) });
             }
             Operation::FailLease(channel, token, reason, round) => {
                 let call = leased(channel, token, LeaseOperation::Hold(HoldOperation::Fail))?;
@@ -322,6 +345,13 @@ fn leased(channel: Channel, token: Token, operation: LeaseOperation) -> Result<w
 /// A position without a generation may have been stored before any restore, so it counts only if none has undone it.
 fn generation_to_check(position: Position, generation: Option<u64>) -> Option<u64> {
     generation.or(Some(0)).filter(|&generation| generation != ANY_GENERATION && position.life != 0)
+}
+
+fn generation_of_start(follow: &wire::Follow) -> Option<u64> {
+    match follow.start {
+        Some(wire::follow::Start::After(after)) => generation_to_check(after, follow.generation),
+        _ => None,
+    }
 }
 
 /// One of the messages that an append names in a condition or as a bound.

@@ -75,7 +75,7 @@ impl Writer {
             untaken: false,
             ref on_behalf_of,
             lease_condition: None,
-            skip_generation: None,
+            generation: None,
             timeout: 0,
             kind: Some(call::Kind::Send(Send { ref body, ref headers })),
         } = call

@@ -380,8 +380,7 @@ class Client:
         """
         wire = pb.Call()
         limits.put_position(wire.skip, message)
-        if (generation := streams.generation_for(generation, message)) is not None:
-            wire.skip_generation = generation
+        streams.put_generation(wire, generation, message)
         return self._ask(wire, as_done, channel, topic, group, timeout)
 
     @refuses_through_future

@@ -16,8 +16,9 @@ from ._errors import EndOfChannel, HoldLost
 from ._holding import Holding
 from ._limits import DEFAULT, Duration, failure, position_of, put_position, suspension
 from ._refusals import refuses_through_future
+from ._streams import put_generation
 from ._threads import callable_from_any_thread
-from ._values import Finished, Held, Message, Paused, Position
+from ._values import Finished, Held, Message, Paused, Position, generation_of
 from .wire import runnel_pb2 as pb
 from .wire.codes import Code
 
@@ -106,14 +107,23 @@ class Hold:
         return event
 
     @refuses_through_future
-    def commit(self, through: Message | Position, *, timeout: float | None = None) -> asyncio.Future[None]:
+    def commit(
+        self, through: Message | Position, *, generation: int | None = None, timeout: float | None = None
+    ) -> asyncio.Future[None]:
         """Records that everything up to here has been dealt with, so that the next holder starts after it.
 
         A lower position than before changes nothing. There is no need to await it before the next message.
         Until it is awaited, or has a callback, it may wait up to 250 ms to be merged with the next ones.
+        Beyond what the hold has given, a position needs its `generation` as in `Client.read`.
         """
         life, seq = position_of(through)
-        return self._holding.commit(life, seq, timeout)
+        position = through.position if isinstance(through, Message) else through
+        if generation is None and not generation_of(position):
+            return self._holding.commit(life, seq, timeout)
+        wire = pb.Call()
+        put_position(wire.commit, position)
+        put_generation(wire, generation, position)
+        return self._holding.ask(wire, as_done, timeout)
 
     @refuses_through_future
     def suspend(
@@ -121,6 +131,7 @@ class Hold:
         end: Duration | datetime,
         *,
         commit: Message | Position | None = None,
+        generation: int | None = None,
         timeout: float | None = None,
     ) -> asyncio.Future[Paused]:
         """Stops delivery on any server, for so many seconds or until a time, and hands back the uncommitted.
@@ -131,6 +142,7 @@ class Hold:
         wire = pb.Call(suspend=suspension(end))
         if commit is not None:
             put_position(wire.suspend.commit, commit)
+            put_generation(wire, generation, commit)
         return self._holding.ask(wire, as_paused, timeout)
 
     def resume(self, *, timeout: float | None = None) -> asyncio.Future[None]:

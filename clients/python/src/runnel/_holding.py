@@ -81,9 +81,10 @@ class Holding:
         engine = self.engine
         future: asyncio.Future[T] = engine.loop.create_future()
         try:
-            self._check(commits=wire.suspend.HasField("commit"))
-            if wire.suspend.HasField("commit"):
-                self._receipts.check_commit(wire.suspend.commit.life, wire.suspend.commit.seq)
+            call = wire.suspend if wire.HasField("suspend") else wire
+            self._check(commits=call.HasField("commit"))
+            if call.HasField("commit"):
+                self._receipts.check_commit(call.commit.life, call.commit.seq)
             engine.call(future, convert, timeout, records.call_hold, self._id, wire.SerializeToString())
         except Refused as error:
             return engine.refuse(error)

@@ -51,6 +51,7 @@ class Lease:
         after: Position | None = None,
         *,
         round: int = 0,
+        generation: int | None = None,
         wait: Duration = 0,
         max_bytes: int = 0,
         goes_on: bool = False,
@@ -63,13 +64,18 @@ class Lease:
         if isinstance(after, str):
             raise Refused(Code.BAD_REQUEST, "a lease can only follow after a Position")
         wire = self._wire(follow=pb.Follow(round=integer("a round", round), goes_on=flag("goes_on", goes_on)))
+        if (generation := streams.generation_for(generation, after)) is not None:
+            wire.follow.generation = generation
         return streams.follow(self._engine, wire, after, wait, max_bytes, timeout)
 
     @refuses_through_future
-    def commit(self, through: Message | Position, *, timeout: float | None = None) -> asyncio.Future[None]:
+    def commit(
+        self, through: Message | Position, *, generation: int | None = None, timeout: float | None = None
+    ) -> asyncio.Future[None]:
         """See `Hold.commit`."""
         wire = self._wire()
         put_position(wire.commit, through)
+        streams.put_generation(wire, generation, through)
         return self._engine.ask(Call(wire, as_done), timeout)
 
     @refuses_through_future
@@ -78,12 +84,14 @@ class Lease:
         end: Duration | datetime,
         *,
         commit: Message | Position | None = None,
+        generation: int | None = None,
         timeout: float | None = None,
     ) -> asyncio.Future[Paused]:
         """Stops delivery and hands back the uncommitted. `commit` takes effect with that, or not at all."""
         wire = self._wire(suspend=suspension(end))
         if commit is not None:
             put_position(wire.suspend.commit, commit)
+            streams.put_generation(wire, generation, commit)
         return self._engine.ask(Call(wire, as_paused), timeout)
 
     def resume(self, *, timeout: float | None = None) -> asyncio.Future[None]:

@@ -201,6 +201,12 @@ def generation_for(named: int | None, *positions: object) -> int | None:
     return min((generation_of(it) or 0 for it in given if isinstance(it, Position)), default=0) or None
 
 
+def put_generation(wire: pb.Call, named: int | None, position: Message | Position) -> None:
+    """Has the position of a skip or a commit checked against restores and salvages."""
+    if (generation := generation_for(named, position)) is not None:
+        wire.generation = generation
+
+
 def _short(what: str, value: bytes | str, shortest: int) -> bytes:
     encoded = limits.data(what, value)
     if not shortest <= len(encoded) <= limits.MAX_NAME_BYTES:

@@ -493,7 +493,7 @@ export interface Call {
   untaken: boolean;
   onBehalfOf: Uint8Array;
   leaseCondition: LeaseCondition | undefined;
-  skipGeneration?: bigint | undefined;
+  generation?: bigint | undefined;
   timeout: number;
   kind:
     | { $case: "send"; value: Send }
@@ -2804,7 +2804,7 @@ function createBaseCall(): Call {
     untaken: false,
     onBehalfOf: new Uint8Array(0),
     leaseCondition: undefined,
-    skipGeneration: undefined,
+    generation: undefined,
     timeout: 0,
     kind: undefined,
   };
@@ -2860,11 +2860,11 @@ export const Call: MessageFns<Call> = {
     if (message.leaseCondition !== undefined) {
       LeaseCondition.encode(message.leaseCondition, writer.uint32(7842).fork()).join();
     }
-    if (message.skipGeneration !== undefined) {
-      if (BigInt.asUintN(64, message.skipGeneration) !== message.skipGeneration) {
-        throw new globalThis.Error("value provided for field message.skipGeneration of type uint64 too large");
+    if (message.generation !== undefined) {
+      if (BigInt.asUintN(64, message.generation) !== message.generation) {
+        throw new globalThis.Error("value provided for field message.generation of type uint64 too large");
       }
-      writer.uint32(7848).uint64(message.skipGeneration);
+      writer.uint32(7848).uint64(message.generation);
     }
     if (message.timeout !== 0) {
       writer.uint32(10800).uint32(message.timeout);
@@ -3059,7 +3059,7 @@ export const Call: MessageFns<Call> = {
               break;
             }
 
-            message.skipGeneration = reader.uint64() as bigint;
+            message.generation = reader.uint64() as bigint;
             continue;
           }
           case 1350: {

@@ -328,7 +328,16 @@ impl Client {
                         &String::from_utf8_lossy(&fail.reason),
                         fail.handler_died,
                     ),
-                    other => self.machine.call_hold(at, deadline, hold, translate::hold_operation(other)?),
+                    other => {
+                        let operation = translate::hold_operation(other)?;
+                        self.machine.call_hold_in(
+                            at,
+                            deadline,
+                            hold,
+                            operation,
+                            request.generation.unwrap_or(0),
+                        )
+                    }
                 }
             }
             _ => self.machine.call(at, deadline, translate::operation(request)?),

@@ -40,7 +40,7 @@ impl Machine {
     ) -> CallId {
         let caller = self.new_caller(deadline);
         let is_attach = matches!(operation, Operation::Attach(_));
-        let is_leased = matches!(operation, Operation::Leased(..));
+        let is_leased = matches!(operation, Operation::Leased(..) | Operation::LeasedIn(..));
         let pipeline =
             (operation.destination().filter(|_| writing.is_some() || !self.config.independent_sends))
                 .map(|channel| ChannelKey::new(&channel.topic, &channel.name));

@@ -14,7 +14,7 @@ use crate::agenda::{CallId, ConnectionId, Ending, HoldId, Output, Timer};
 use crate::call::{Call, Caller};
 use crate::connection::{Haste, LINGER};
 use crate::hold::Hold;
-use crate::message::{Held, HoldEvent, Message};
+use crate::message::{ANY_GENERATION, Held, HoldEvent, Message};
 use crate::operation::HoldOperation;
 use crate::outcome::{Failure, Outcome, Reply};
 use crate::pool::loan_millis;
@@ -39,6 +39,8 @@ impl Machine {
     }
 
     /// Makes a call on a hold's behalf, like [`call`](Self::call). It is refused if the hold is lost.
+    ///
+    /// A position that it commits must be from after any restore or salvage. See [`call_hold_in`](Self::call_hold_in).
     pub fn call_hold(
         &mut self,
         now: Instant,
@@ -46,8 +48,23 @@ impl Machine {
         id: HoldId,
         operation: HoldOperation,
     ) -> CallId {
+        self.call_hold_in(now, deadline, id, operation, ANY_GENERATION)
+    }
+
+    /// Like [`call_hold`](Self::call_hold), for a position from an answer of that generation, or 0 if that is not known. A
+    /// commit beyond what the hold has given is refused with `NOT_HELD` if a restore or a salvage has undone its position.
+    pub fn call_hold_in(
+        &mut self,
+        now: Instant,
+        deadline: Instant,
+        id: HoldId,
+        operation: HoldOperation,
+        generation: u64,
+    ) -> CallId {
         let caller = self.new_caller(deadline);
-        if self.enqueue_for_hold(now, id, operation.into_kind(), caller) {
+        let is_given = operation.committed().is_some_and(|it| self.hold(id).has_ever_given(it));
+        let generation = operation.generation_to_check(generation).filter(|_| !is_given);
+        if self.enqueue_for_hold(now, id, operation.into_kind(), generation, caller) {
             match operation {
                 HoldOperation::Suspend(_) | HoldOperation::CommitAndSuspend(..) | HoldOperation::Fail => {
                     self.restart(now, id)
@@ -77,7 +94,7 @@ impl Machine {
         handler_died: bool,
     ) -> CallId {
         let caller = self.new_caller(deadline);
-        if self.enqueue_for_hold(now, id, crate::operation::fail(reason, None, handler_died), caller) {
+        if self.enqueue_for_hold(now, id, crate::operation::fail(reason, None, handler_died), None, caller) {
             self.restart(now, id);
         }
         caller.id
@@ -86,7 +103,7 @@ impl Machine {
     /// Ends a hold, with a call whose ending is reported. The id is free from now on.
     pub fn detach(&mut self, now: Instant, deadline: Instant, id: HoldId) -> CallId {
         let caller = self.new_caller(deadline);
-        self.enqueue_for_hold(now, id, Kind::Detach(Empty {}), caller);
+        self.enqueue_for_hold(now, id, Kind::Detach(Empty {}), None, caller);
         self.forget(now, id);
         caller.id
     }
@@ -280,11 +297,21 @@ impl Machine {
     }
 
     /// Returns whether the call was made, rather than refused.
-    fn enqueue_for_hold(&mut self, now: Instant, id: HoldId, kind: Kind, caller: Caller) -> bool {
+    fn enqueue_for_hold(
+        &mut self,
+        now: Instant,
+        id: HoldId,
+        kind: Kind,
+        generation: Option<u64>,
+        caller: Caller,
+    ) -> bool {
         let elapsed = self.loans.get(&id).map(|terms| terms.elapsed(now));
         let hold = self.hold(id);
         let shard = hold.shard;
-        let wire = hold.lost().cloned().map_or_else(|| Ok(wire::Call { elapsed, ..hold.call(kind) }), Err);
+        let wire = hold
+            .lost()
+            .cloned()
+            .map_or_else(|| Ok(wire::Call { elapsed, generation, ..hold.call(kind) }), Err);
         match wire.and_then(|wire| self.admit(Call::new(wire, Some(caller)))) {
             Ok(call) => {
                 if let Some(terms) = self.loans.get_mut(&id) {

@@ -25,7 +25,7 @@ const MAX_TOPIC_MERGED_BYTES: u64 = 64 << 20;
 const LIMIT_DIVISOR: u64 = 16;
 
 impl Machine {
-    /// Like [`call_hold`](Self::call_hold) with [`HoldOperation::Commit`], but if the hold has committed
+    /// Like [`call_hold_in`](Self::call_hold_in) with [`HoldOperation::Commit`] and generation 0, but if the hold has committed
     /// recently, the commit may wait up to 250 ms to be merged with later ones.
     ///
     /// Call [`hasten_commits`](Self::hasten_commits) as soon as the application waits for its outcome.
@@ -46,7 +46,7 @@ impl Machine {
         });
         waiting
             .flatten()
-            .unwrap_or_else(|| self.call_hold(now, deadline, id, HoldOperation::Commit(position)))
+            .unwrap_or_else(|| self.call_hold_in(now, deadline, id, HoldOperation::Commit(position), 0))
     }
 
     /// Sends the commits of a hold that wait to be merged. The hold may have been let go of.

@@ -44,6 +44,12 @@ impl Holder {
         commit.hastening(self.id)
     }
 
+    /// Like [`commit`](Self::commit), for a position from an answer of that generation. Beyond what the hold has given, it is
+    /// refused with `NOT_HELD` if a restore or a salvage has undone it. The other calls count a position as from before those.
+    pub fn commit_stored(&self, position: Position, generation: u64) -> Pending<()> {
+        self.call_in(HoldOperation::Commit(position), generation, DONE)
+    }
+
     /// Stops delivery, on any server, and hands back what is uncommitted. No message comes out of the hold
     /// from this moment until the suspension ends. `Duration::MAX` means until a resume.
     pub fn suspend_for(&self, duration: Duration) -> Pending<Paused> {
@@ -125,8 +131,12 @@ impl Holder {
     }
 
     fn call<T>(&self, operation: HoldOperation, finish: Finish<T>) -> Pending<T> {
+        self.call_in(operation, 0, finish)
+    }
+
+    fn call_in<T>(&self, operation: HoldOperation, generation: u64, finish: Finish<T>) -> Pending<T> {
         Pending::new(self.handle(), self.patience, finish, |state, now, deadline| {
-            state.machine.call_hold(now, deadline, self.id, operation)
+            state.machine.call_hold_in(now, deadline, self.id, operation, generation)
         })
     }
 

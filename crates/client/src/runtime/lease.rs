@@ -18,11 +18,19 @@ pub struct Lease {
     patience: Patience,
     channel: Channel,
     token: Token,
+    generation: u64,
 }
 
 impl Lease {
     pub(super) fn new(handle: Handle, patience: Patience, channel: Channel, token: Token) -> Lease {
-        Lease { handle, patience, channel, token }
+        Lease { handle, patience, channel, token, generation: 0 }
+    }
+
+    /// The same lease, for positions from an answer of that generation. Without this, a position that a restore or a salvage
+    /// may have given out twice is refused with `NOT_HELD`.
+    #[must_use]
+    pub fn in_generation(&self, generation: u64) -> Lease {
+        Lease { generation, ..self.clone() }
     }
 
     /// Takes messages from after the committed position, or from after the given one if that is higher.
@@ -77,7 +85,7 @@ impl Lease {
     }
 
     fn call<T>(&self, patience: Patience, operation: LeaseOperation, finish: Finish<T>) -> Pending<T> {
-        let operation = Operation::Leased(self.channel.clone(), self.token, operation);
+        let operation = Operation::LeasedIn(self.channel.clone(), self.token, operation, self.generation);
         Pending::call(&self.handle, patience, finish, operation)
     }
 }

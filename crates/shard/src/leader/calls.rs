@@ -27,6 +27,7 @@ use super::rate_limit::{Caller, Need};
 use super::redaction::Redaction;
 use super::reply_to::ReplyTo;
 use super::rights::{check_rights, check_room, check_room_to_wait};
+use super::stored_commits::check_commit;
 use super::target::{Target, target, topic, topic_of_channel};
 use super::timer_queue::Timer;
 use super::topics::check_topic_change;
@@ -242,11 +243,16 @@ impl Leading<'_> {
             _ => return self.ask(reply_to, call, kind),
         };
         let target = target(call, kind, &self.cx)?;
+        if let Some(generation) = call.generation
+            && let Change::Commit(position) | Change::CommitAndSuspend { position, .. } = change
+        {
+            check_commit(target, position, generation, &mut self.cx)?;
+        }
         // Only an append's entry has room for a record of the skip, or for a generation.
         if let Change::Skip(message) = change
             && let leaves_record = answers_turns(topic_of_channel(call, &self.cx)?, target.group)
             && let generation =
-                call.skip_generation.filter(|&it| it != 0 || self.cx.state.summary.generation() != 0)
+                call.generation.filter(|&it| it != 0 || self.cx.state.summary.generation() != 0)
             && (leaves_record || generation.is_some())
         {
             let bytes = encode_skip(target, (message, generation), leaves_record, &mut self.cx);

@@ -52,6 +52,7 @@ mod restamp;
 mod rights;
 mod service;
 mod stopwatch;
+mod stored_commits;
 mod stored_count;
 mod stragglers;
 mod sweep;

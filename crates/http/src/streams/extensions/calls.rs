@@ -8,11 +8,12 @@ use axum::http::{Method, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use runnel_auth::Action;
 use runnel_client::protocol::Suspension;
-use runnel_client::{Client, Paused, Position};
+use runnel_client::{Client, Paused};
 
 use super::{hold, shapes};
 use crate::Problem;
 use crate::streams::asked::Asked;
+use crate::streams::offset::Bookmark;
 use crate::streams::{Streams, body, headers};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -69,10 +70,14 @@ pub async fn make_call(
         (Call::Attach, Some(_)) => {
             return Err(Problem::bad_request("an attach begins a hold, and names none"));
         }
-        (Call::Commit, Some((token, position))) => lease(token)?.commit(to_commit(position)?).await?,
+        (Call::Commit, Some((token, position))) => {
+            let Bookmark { position, generation } = to_commit(position)?;
+            lease(token)?.in_generation(generation).commit(position).await?
+        }
         (Call::Suspend, Some((token, position))) => {
             let commit = asked.flag("commit")?.then(|| to_commit(position)).transpose()?;
-            return Ok(paused(lease(token)?.suspend(suspension(asked)?, commit).await?));
+            let lease = lease(token)?.in_generation(commit.map_or(0, |it| it.generation));
+            return Ok(paused(lease.suspend(suspension(asked)?, commit.map(|it| it.position)).await?));
         }
         (Call::Suspend, None) => return suspend_as_operator(client, asked).await.map(paused),
         (Call::Resume, Some((token, _))) => lease(token)?.resume().await?,
@@ -112,7 +117,7 @@ fn suspension(asked: &Asked) -> Result<Suspension, Problem> {
     })
 }
 
-fn to_commit(position: Option<Position>) -> Result<Position, Problem> {
+fn to_commit(position: Option<Bookmark>) -> Result<Bookmark, Problem> {
     position.ok_or_else(|| Problem::bad_request("to commit with `hold`, give `position`"))
 }
 

@@ -6,12 +6,13 @@ use std::time::Duration;
 
 use runnel_auth::Action;
 use runnel_client::limits::{DEFAULT_LEASE, MAX_LEASE};
-use runnel_client::{Channel, Client, Position, Token, wire};
+use runnel_client::{ANY_GENERATION, Channel, Client, Position, Token, wire};
 use runnel_proto::name;
 
 use crate::Problem;
 use crate::streams::asked::Asked;
 use crate::streams::headers;
+use crate::streams::offset::Bookmark;
 
 const MIN_LEASE: u64 = 1_000;
 
@@ -78,16 +79,18 @@ pub async fn attach(client: &Client, asked: &Asked, channel: &Channel) -> Result
 }
 
 /// The hold that a call names, if any, and the position that goes with it.
-pub fn named(asked: &Asked) -> Result<Option<(Token, Option<Position>)>, Problem> {
+pub fn named(asked: &Asked) -> Result<Option<(Token, Option<Bookmark>)>, Problem> {
     match (asked.parameter("offset")?, asked.parameter("hold")?, asked.parameter("position")?) {
         (None, None, None) => Ok(None),
         (Some(offset), None, None) => {
-            offset.parse().map(|offset: HeldOffset| Some((offset.token, Some(offset.position))))
+            let HeldOffset { position, token, .. } = offset.parse()?;
+            // A hold ends with its generation.
+            Ok(Some((token, Some(Bookmark { position, generation: ANY_GENERATION }))))
         }
         (None, Some(hold), position) => {
             let token = headers::number(hold).ok_or_else(|| Problem::bad_request("`hold` is a number"))?;
-            let position = position.map(Position::from_str).transpose();
-            Ok(Some((Token(token), position.map_err(|why| Problem::bad_request(why.to_string()))?)))
+            let position = position.map(Bookmark::from_str).transpose()?;
+            Ok(Some((Token(token), position)))
         }
         _ => Err(Problem::bad_request("give either `offset`, or `hold` and perhaps `position`")),
     }

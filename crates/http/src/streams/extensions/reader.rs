@@ -5,7 +5,7 @@ use std::sync::Arc;
 use axum::http::StatusCode;
 use axum::response::Response;
 use runnel_auth::Action;
-use runnel_client::{Channel, Client, Follow, FollowStart, Form};
+use runnel_client::{ANY_GENERATION, Channel, Client, Follow, FollowStart, Form};
 
 use super::hold::{self, HeldOffset};
 use super::renewal::Renewal;
@@ -43,7 +43,9 @@ pub async fn read(streams: &Streams, asked: &Asked) -> Result<Response, Problem>
     };
     let await_creation = live.as_ref().is_some_and(|live| live.awaits_creation);
     let renewal = match place {
-        Place::Held(held) => Some(Renewal::begin(asked, client.leased(&channel, held.token))),
+        Place::Held(held) => {
+            Some(Renewal::begin(asked, client.leased(&channel, held.token).in_generation(ANY_GENERATION)))
+        }
         Place::Plain(_) => None,
     };
     let mut reader = Reader {
@@ -110,7 +112,7 @@ impl Reader {
             }
             Place::Held(HeldOffset { position, token, round }) => {
                 let follow = Follow { start: Some(FollowStart::After(position)), round, ..follow };
-                self.client.leased(&self.channel, token).follow(follow)
+                self.client.leased(&self.channel, token).in_generation(ANY_GENERATION).follow(follow)
             }
         };
         let followed = followed.await?;

@@ -163,7 +163,7 @@ impl Session {
         self.socket.request(request::Kind::Call(Call {
             on_behalf_of: Default::default(),
             lease_condition: None,
-            skip_generation: None,
+            generation: None,
             untaken: false,
             shard: self.shard.0,
             number: self.last_number,

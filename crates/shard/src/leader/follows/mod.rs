@@ -156,7 +156,7 @@ impl Follows {
         }
         let is_topic_gone = cx.state.summary.eras(cx.state.table.key(slot).topic).is_none();
         let view = match follow.lease {
-            Some(lease) => View::of_lease(&record, &follow.asked, lease, time),
+            Some(lease) => View::of_lease(&record, &follow.asked, lease, time, &cx.state.summary),
             None => match View::of_reader(&record, &follow.asked, &cx.state.summary) {
                 // No birth could wake it, since a topic of the same name has another id.
                 Ok(_) if is_topic_gone => Err(Code::UnknownTopic.into()),

@@ -29,6 +29,20 @@ enum Creation {
     Done,
 }
 
+fn check_generation(
+    record: &Record,
+    after: Position,
+    asked: &wire::Follow,
+    summary: &Summary,
+) -> Result<(), Error> {
+    if asked.generation.is_some_and(|generation| !summary.has_kept(record, after, generation)) {
+        let why = "the cluster has been restored or salvaged, and messages that this reader has had may be gone; \
+                       read the channel again from its start";
+        return Err(Error::new(Code::NotHeld, why));
+    }
+    Ok(())
+}
+
 impl View {
     pub fn of_reader(record: &Record, asked: &wire::Follow, summary: &Summary) -> Result<View, Error> {
         let names_a_life = matches!(asked.start, Some(Start::After(after)) if after.life != 0);
@@ -53,11 +67,7 @@ impl View {
             Some(Start::After(after)) if after.life == 0 => record.position(0),
             Some(Start::After(after)) => after,
         };
-        if asked.generation.is_some_and(|generation| !summary.has_kept(record, after, generation)) {
-            let why = "the cluster has been restored or salvaged, and messages that this reader has had may be gone; \
-                       read the channel again from its start";
-            return Err(Error::new(Code::NotHeld, why));
-        }
+        check_generation(record, after, asked, summary)?;
         if after > end {
             return Err(Code::BeyondEnd.into());
         }
@@ -75,6 +85,7 @@ impl View {
         asked: &wire::Follow,
         (group, token): (GroupId, Token),
         time: LogTime,
+        summary: &Summary,
     ) -> Result<View, Error> {
         let mut cursor = *record.leased(group, token)?;
         // The record is as of the last entry, and a quiet shard has none to mark the end of a pause.
@@ -84,6 +95,9 @@ impl View {
             _ => None,
         };
         let after = record.position(cursor.committed).max(taken.unwrap_or_default());
+        if record.exists() && after > record.position(cursor.committed) {
+            check_generation(record, after, asked, summary)?;
+        }
         if record.exists() && after > record.position(record.last) {
             return Err(Code::BeyondEnd.into());
         }
