@@ -10,13 +10,14 @@ A model that did not write [3520](3520-a-page-sends-only-the-last-click.md), [35
 | A second tab offered Decline while the first one's approval may have arrived. A tab that was away missed the other's click, and sent its approval. | Tabs tell each other their replies' statuses, and a tab that loads asks for them. |
 | A full storage kept an approval that a stop had replaced. | It then keeps no reply. |
 | After a reload, one stop ended two turns: it named none, and its repeat named the first. | The repeat has the same key. |
-| A commit at the very position of a loser's message passed over it. A closed channel's `finished` is such a position. | That position is checked too. |
+| A commit of a closed channel's `finished` passed over the last message, if a loser had taken that. | It is refused. |
 | A blocking commit passed over what an earlier job of its executor's thread, or an ended thread with its number, had taken. | The taker is a job or a context, and not a thread's number. |
 | Under gevent, every exit with an open client printed a `TypeError`. | Only a thread that is ending has the callback. |
 
 After a reload without servers, the example also said that an approval could still be changed, and had no button for that. It has one now.
 
 I rejected letting the other tabs repeat a reply that they have heard of, because a tab that then missed a stop would send the approval against it.
+I first refused every commit at an unread message's own position, which broke a program that commits the position that its send returned.
 My first fix for gevent held the thread's mark in a frame that outlives the thread, so `close` never returned.
 
 **What held.** With these fixes, 32 random trials in Chromium counted the refunds: Approve and then Decline or Stop after 0 to 7.5 s, with agents killed, frozen or well, lost responses, reloads and two tabs.

@@ -44,6 +44,16 @@ async def test_a_failover_neither_hastens_nor_repeats_the_end(stage: Stage) -> N
     assert ((await hold.next()).position.seq, hold.finished) == (3, None)
 
 
+async def test_a_commit_of_the_end_does_not_pass_over_a_forgotten_wait_s_message(stage: Stage) -> None:
+    _, hold = await stage.holding()
+    forgotten = asyncio.create_task(hold.next())
+    stage.a.deliver(1)
+    stage.a.finish(1)
+    await asyncio.wait([forgotten])
+    assert await rest(hold) == [] and hold.finished
+    assert await failure(hold.commit(hold.finished, timeout=1)) == (Refused, Code.BAD_REQUEST)
+
+
 async def test_what_is_handed_back_comes_before_the_end(stage: Stage) -> None:
     client, hold = await stage.holding()
     for round in (2, 3):

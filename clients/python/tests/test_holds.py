@@ -471,9 +471,6 @@ async def test_a_commit_does_not_pass_over_what_a_forgotten_wait_has_taken(
     forgotten = asyncio.create_task(wait(hold))
     stage.a.deliver(1, 2, 3)
     await asyncio.wait([forgotten])
-    # A closed channel's `finished` is such a position.
-    with pytest.raises(Refused, match="pass over"):
-        await asyncio.wait_for(hold.commit(runnel.Position(1, 1)), 5)
     # This task has got the second message, so it need not read that.
     await hold.next()
     last = await hold.next()

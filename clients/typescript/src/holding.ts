@@ -102,7 +102,7 @@ export class Holding {
   /** Throws if it is refused on the spot. */
   commit({ life, seq }: Position, options: CallOptions): Promise<void> {
     this.#check(true);
-    this.receipts.checkCommit({ life, seq });
+    this.receipts.checkCommit({ life, seq }, this.finished);
     const { commands } = this.#engine;
     const promise = this.#engine.call(
       (call, madeAt, timeout) => commands.commitLazily(call, madeAt, timeout, this.#id, life, seq),
@@ -128,7 +128,7 @@ export class Holding {
   ): Promise<T> {
     const commit = kind.$case === "suspend" ? kind.value.commit : kind.$case === "commit" && kind.value;
     this.#check(!!commit);
-    if (commit) this.receipts.checkCommit(positionFrom(commit));
+    if (commit) this.receipts.checkCommit(positionFrom(commit), this.finished);
     const [engine, request] = [this.#engine, new Call(limits.NO_SUBJECT, kind, generation).encode()];
     const answer = engine.call(
       (call, madeAt, timeout) => engine.commands.callHold(call, madeAt, timeout, this.#id, request),

@@ -65,12 +65,17 @@ export class Receipts {
     });
   }
 
-  /** Throws if a commit up to there would pass over an unseen message. */
-  checkCommit({ life, seq }: Pick<Position, "life" | "seq">): void {
+  /**
+   * Throws if a commit up to there would pass over an unseen message. Whoever names a message's position knows of it,
+   * unless the hold has given that as its channel's `end`.
+   */
+  checkCommit({ life, seq }: Pick<Position, "life" | "seq">, end: Position | undefined): void {
+    const isEnd = end?.life === life && end.seq === seq;
     let covered = 0;
     for (const { position, receipt } of this.#given) {
-      if ((position.life - life || position.seq - seq) > 0) break;
-      if (receipt.isPassedOn && !receipt.isRead)
+      const order = position.life - life || position.seq - seq;
+      if (order > 0) break;
+      if ((order < 0 || isEnd) && receipt.isPassedOn && !receipt.isRead)
         throw new Refused(
           "BAD_REQUEST",
           `this would pass over the message ${position}, which \`next\` gave out and nothing has read; ` +

@@ -35,6 +35,15 @@ test("a failover neither hastens nor repeats the end", async () => {
   deepEqual([(await hold.next()).text, hold.finished], ["3", undefined]);
 });
 
+test("a commit of the end does not pass over the message of a race's loser", async () => {
+  using s = await stage();
+  const hold = await s.hold(1);
+  await Promise.race([hold.next(), "a timeout"]);
+  s.one.send(finished(1));
+  deepEqual(await rest(hold), []);
+  await rejects(hold.commit(hold.finished!, { timeout: 1_000 }), { code: "BAD_REQUEST" });
+});
+
 test("what is handed back comes before the end", async () => {
   using s = await stage();
   const hold = await s.hold();

@@ -411,8 +411,6 @@ test("a commit does not pass over the message that a race's loser has taken", as
     await sleep(10);
     const second = await hold.next();
     equal(second.text, "2");
-    // A closed channel's `finished` can be the position of the loser's message.
-    await rejects(hold.commit(new Position(1, 1)), { code: "BAD_REQUEST" });
     await rejects(hold.commit(second), { code: "BAD_REQUEST" });
     await rejects(hold.suspend(1, { commit: second }), { code: "BAD_REQUEST" });
   }

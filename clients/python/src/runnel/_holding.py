@@ -66,7 +66,7 @@ class Holding:
     def commit(self, life: int, seq: int, timeout: float | None) -> asyncio.Future[None]:
         """Raises `Refused` if it is refused on the spot."""
         self._check(commits=True)
-        self._receipts.check_commit(life, seq)
+        self._receipts.check_commit(life, seq, self.finished)
         future = CommitFuture(loop=self.engine.loop)
         future.holding = self
         return self.engine.call(future, None, timeout, records.commit_lazily, self._id, life, seq)
@@ -84,7 +84,7 @@ class Holding:
             call = wire.suspend if wire.HasField("suspend") else wire
             self._check(commits=call.HasField("commit"))
             if call.HasField("commit"):
-                self._receipts.check_commit(call.commit.life, call.commit.seq)
+                self._receipts.check_commit(call.commit.life, call.commit.seq, self.finished)
             engine.call(future, convert, timeout, records.call_hold, self._id, wire.SerializeToString())
         except Refused as error:
             return engine.refuse(error)

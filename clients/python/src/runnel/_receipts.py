@@ -72,13 +72,17 @@ class Receipts:
         given.append((message, message.position, self._caller()))
         message.__class__ = _Unread
 
-    def check_commit(self, life: int, seq: int) -> None:
-        """Raises `Refused` if a commit up to there would pass over an unseen message."""
+    def check_commit(self, life: int, seq: int, end: tuple[int, int] | None) -> None:
+        """Raises `Refused` if a commit up to there would pass over an unseen message.
+
+        Whoever names a message's position knows of it, unless the hold has given that as its channel's `end`.
+        """
         given, caller, covered = self._given, self._caller(), 0
         for message, position, taker in given:
             if position > (life, seq):
                 break
-            if type(message) is _Unread and taker != caller:
+            is_named = position == (life, seq) != end
+            if type(message) is _Unread and not is_named and taker != caller:
                 raise Refused(
                     Code.BAD_REQUEST,
                     f"this would pass over the message {position}, which was taken and never read; "
