@@ -11,6 +11,7 @@ use runnel_proto::wire::Cluster;
 use crate::archive::{IdentityTag, backup_folder, backup_number, backup_of, manifest_file};
 use crate::catalog::Catalog;
 use crate::cold::PackCopies;
+use crate::erasures::last_erasure_number;
 use crate::format::{Manifest, ShardManifest};
 use crate::ordering::{why_older, why_refused};
 use crate::{Archive, Error};
@@ -76,7 +77,8 @@ impl<'a> Draft<'a> {
         let last = catalog.newest().filter(|last| last.outline.as_ref().is_some_and(is_base));
         let last = last.map(|last| archive.manifest(&last.name)).transpose()?.unwrap_or_default();
         let shareable_files = shareable_files(&last, &catalog.files);
-        let number = catalog.folders().last().and_then(|name| backup_number(name)).unwrap_or(0) + 1;
+        let last_number = catalog.folders().last().and_then(|name| backup_number(name));
+        let number = last_number.max(last_erasure_number(archive)?).unwrap_or(0) + 1;
         let time = humantime::format_rfc3339_seconds(UNIX_EPOCH + Duration::from_millis(now));
         Ok(Draft {
             archive,

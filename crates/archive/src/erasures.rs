@@ -49,7 +49,10 @@ impl Erasures {
 
     /// Those that cover this backup.
     pub fn covering(&self, catalog: &Catalog, backup: &Listed) -> Erased {
-        let named = self.0.values().flatten().filter(|it| it.covered_backups.contains(&backup.name));
+        // By its number, since a copy of the archive may have earlier backups that the original had pruned by then.
+        let covers =
+            |it: &&Erasure| is_earlier(&backup.name, &it.backup) || it.covered_backups.contains(&backup.name);
+        let named = self.0.values().flatten().filter(covers);
         let damaged = self.0.iter().filter(|(_, record)| record.is_none()).map(|(name, _)| name);
         let missing =
             catalog.backups.iter().filter(|it| may_follow_erasure(it) && !self.0.contains_key(&it.name));
@@ -102,12 +105,32 @@ pub fn record_erasure(archive: &Archive, backup: &str, names: Names) -> Result<(
         Some(None) => archive.objects.remove(vec![record_file(backup)])?,
         None => {}
     }
-    // An unfinished backup is covered too, since the upload of its manifest may yet take effect.
-    let earlier = catalog.folders().into_iter().filter(|it| is_earlier(it, backup));
     let outdated = catalog.backups.iter().filter(|it| it.state == State::Outdated && precedes(it, backup));
-    let covered_backups = earlier.chain(outdated.map(|it| it.name.as_str())).map(String::from).collect();
+    let covered_backups = outdated.map(|it| it.name.clone()).collect();
     let record = Erasure { id: rand::random(), backup: backup.into(), names, covered_backups };
     archive.write_sealed(&record_file(backup), &record)
+}
+
+/// The highest number of an erasure's backup, which may have been lost. No new backup may take a number that an erasure covers.
+pub fn last_erasure_number(archive: &Archive) -> Result<Option<u64>, Error> {
+    Ok(archive.objects.children(ERASURES)?.iter().filter_map(|name| backup_number(name)).max())
+}
+
+/// Fails unless some backup has each of these topics, since an erasure with a mistyped one would leave nothing out.
+pub fn require_topics(archive: &Archive, mut topics: Vec<&String>) -> Result<(), Error> {
+    for backup in Catalog::read(archive)?.backups.iter().rev().filter(|it| it.outline.is_some()) {
+        if !topics.is_empty() {
+            let cluster = archive.manifest(&backup.name)?.cluster;
+            topics.retain(|name| cluster.topics.iter().all(|it| it.name != **name));
+        }
+    }
+    topics.first().map_or(Ok(()), |topic| {
+        Err(Error::Refused(format!(
+            "no backup in {} has a topic {topic:?}, so nothing was recorded there. Check the name, and repeat --topic for \
+             each topic. If it is right, no restore from there can bring that topic back, and you need not name it",
+            archive.path().display()
+        )))
+    })
 }
 
 fn read_record(archive: &Archive, backup: &str) -> Result<Option<Erasure>, Error> {

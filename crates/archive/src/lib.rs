@@ -57,7 +57,7 @@ pub use cold::{
 };
 pub use comparison::{ComparedReplica, ComparedShard, DifferingChannel, StoppedDisks, compare_folders};
 pub use draft::{BackupOptions, Taken};
-pub use erasures::record_erasure;
+pub use erasures::{record_erasure, require_topics};
 pub use error::Error;
 pub use online::{Progress, RunningCluster, back_up_cluster};
 pub use pack::{compressor, seal_blob};

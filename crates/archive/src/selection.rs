@@ -2,6 +2,7 @@
 
 use runnel_model::ids::TopicId;
 use runnel_model::summary::Summary;
+use runnel_proto::wire::Topic;
 
 use crate::erasures::Erased;
 use crate::format::{Channel, Manifest, Names, Plan, ShardManifest};
@@ -42,11 +43,11 @@ impl<'a> Selection<'a> {
         shard: &'a ShardManifest,
         summary: &Summary,
     ) -> impl Iterator<Item = Result<Channel, Error>> + use<'a> {
-        let summary = summary.clone();
+        let (summary, cluster, unknown) = (summary.clone(), &self.backup.cluster, Topic::default());
         let selects = move |channel: &Channel| {
-            let topic = summary.eras(TopicId(channel.topic)).map_or("", |eras| &eras.topic().name);
+            let topic = summary.eras(TopicId(channel.topic)).map_or(&unknown, |eras| eras.topic());
             channel.name.starts_with(self.plan.prefix.as_bytes())
-                && !self.erased.iter().any(|names| names.include(topic, &channel.name))
+                && !self.erased.iter().any(|names| names.include(cluster, topic, &channel.name))
         };
         Channels::new(self.archive, shard).filter(move |channel| channel.as_ref().map_or(true, &selects))
     }

@@ -50,7 +50,7 @@ class Disaster(Members):
         await self.ask("a salvage is refused if an unnamed node is silent", REFUSED, lost[:1], *accept)
         await self.ask("a salvage needs the operator's word", REFUSED, lost)
         start = now()
-        status, _ = await self.ask("a salvage succeeds", 0, lost, *accept)
+        status, _ = await self.ask("a salvage succeeds", 0, lost, *accept, "--ignore-backups")
         salvaged = [id for id, nodes in left.items() if len(nodes) < 2]
         emptied = [id for id, nodes in left.items() if not nodes]
         self.record.write("salvage", safe=safe, start=start, shards=salvaged, emptied=emptied)

@@ -269,7 +269,8 @@ class Restores(Cluster):
         self.load.web.hosts[:], self.load.births = [survivor.host], 0
         ids = ",".join(str(it["id"]) for it in view["members"] if it["address"].decode() != survivor.address)
         archive = self.folder / "archive"
-        flags = ["--archive", archive] * archive.exists() + ["--accept-data-loss", cluster, "-s", survivor.address]
+        flags = ["--archive", archive] if archive.exists() else ["--ignore-backups"]
+        flags += ["--accept-data-loss", cluster, "-s", survivor.address]
         await self.command("cluster", "salvage", "--lost", ids, *flags)
         self.record.write("era", era=self.era, source=self.era - 1, safe=safe, cut=now(), is_salvage=True)
         for node in lost:

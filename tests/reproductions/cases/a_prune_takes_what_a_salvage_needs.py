@@ -61,7 +61,7 @@ async def main():
     asked = cluster.cli("cluster", "salvage", "--lost", "2,3")
     flag = re.search(r"--accept-data-loss (\w+)", asked.stdout + asked.stderr)
     require(flag, f"No salvage was offered: {asked.stderr}")
-    await run("cluster", "salvage", "--lost", "2,3", "--accept-data-loss", flag[1])
+    await run("cluster", "salvage", "--lost", "2,3", "--accept-data-loss", flag[1], "--ignore-backups")
     # Until its next checkpoint, a node takes a missing pack for a passing failure.
     await run("cluster", "prune-bucket", "--dry-run")
     async with runnel.Client(addr(1)) as client:

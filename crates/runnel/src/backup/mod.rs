@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::time::{Duration, UNIX_EPOCH};
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use bytesize::ByteSize;
 use clap::builder::NonEmptyStringValueParser;
 use runnel_archive::format::{Manifest, Names};
@@ -57,7 +57,7 @@ pub struct ErasedNames {
     /// They leave out this channel or conversation, and all below NAME/. It can be repeated
     #[arg(long, value_name = "NAME", value_parser = NonEmptyStringValueParser::new())]
     channel: Vec<String>,
-    /// Only in this topic. Without --prefix and --channel, they leave out all of its channels. It can be repeated [default: all topics]
+    /// Only in this topic, and in that of its turns' answers. Without --prefix and --channel, they leave out all of its channels. It can be repeated [default: all topics]
     #[arg(long, value_name = "TOPIC", value_parser = NonEmptyStringValueParser::new())]
     topic: Vec<String>,
 }
@@ -73,6 +73,11 @@ impl ErasedNames {
             "name what restores of the earlier backups must leave out, with --prefix, --channel or --topic. An archive can't \
              tell a deleted channel from a lost one. Nothing has been erased"
         );
+        if let Some(folder) = self.channel.iter().find(|it| it.ends_with('/')) {
+            bail!(
+                "{folder:?} is a folder, so name it with --prefix and not with --channel. Nothing has been erased"
+            );
+        }
         Ok(Names { prefixes: self.prefix, channels: self.channel, topics: self.topic })
     }
 }

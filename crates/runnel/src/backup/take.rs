@@ -76,6 +76,9 @@ pub fn run(args: Args, connection: &Connection) -> Result<ExitCode> {
 
 /// Takes a backup, which has what is left of the named channels, and then takes those out of all earlier ones.
 pub fn record_erasure(location: &Location, client: Builder, names: Names) -> Result<()> {
+    let cluster = call(&client, async |client| client.describe().await)?;
+    let absent = Vec::from_iter(names.topics.iter().filter(|it| cluster.topic(it.as_bytes()).is_none()));
+    runnel_archive::require_topics(&Archive::open(location)?, absent)?;
     let options = BackupOptions { is_full: false, follows_erasure: true };
     let patience = units::parse_finite_duration(DEFAULT_PATIENCE)?;
     let taken = back_up_cluster(|| Archive::open(location), client, options, DEFAULT_STREAMS, patience)?;
@@ -85,6 +88,7 @@ pub fn record_erasure(location: &Location, client: Builder, names: Names) -> Res
         location.path.display(),
         taken.name
     );
+    warn_of_gaps(&taken.manifest);
     Ok(())
 }
 

@@ -71,7 +71,9 @@ pub fn run(command: Command, output: &Connection) -> Result<()> {
         Command::List(place) => list(&place.open()?, output),
         Command::Verify { place, backup } => verify(&place.open()?, backup, output),
         Command::NameErased { place, backup, names } => {
-            runnel_archive::record_erasure(&place.open()?, &backup, names.require()?)?;
+            let (archive, names) = (place.open()?, names.require()?);
+            runnel_archive::require_topics(&archive, names.topics.iter().collect())?;
+            runnel_archive::record_erasure(&archive, &backup, names)?;
             let text = format!("Restores leave the named channels out of every backup before {backup}.");
             output.answer(text, json!({ "outcome": "ok", "backup": backup }))
         }

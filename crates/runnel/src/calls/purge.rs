@@ -6,6 +6,7 @@ use runnel_client::{Channel, ChannelInfo, Client, Code, Error, Failure};
 use serde_json::json;
 
 use super::connection::Connection;
+use super::turns::outputs_topic;
 use crate::exit;
 use crate::output::{note, printable};
 
@@ -14,7 +15,7 @@ pub struct Args {
     /// How the names start. End it with your separator, since `user1` also matches `user12/chat`
     #[arg(value_parser = clap::builder::NonEmptyStringValueParser::new())]
     prefix: String,
-    /// Only this topic, and not all. It may be repeated
+    /// Only this topic and that of its turns' answers, and not all. It may be repeated
     #[arg(long = "topic", short, value_name = "TOPIC")]
     topics: Vec<String>,
     // This is off because it destroys acknowledged messages. Turn it on when they are unwanted, as when their
@@ -45,7 +46,9 @@ pub async fn purge(client: &Client, args: Args, connection: &Connection) -> Resu
         let message = format!("there is no topic {unknown:?}; see `runnel topic list`");
         return Err(Failure::Refused(Error::new(Code::UnknownTopic, message)).into());
     }
-    let is_chosen = |name: &&String| args.topics.is_empty() || args.topics.contains(name);
+    let outputs = Vec::from_iter(args.topics.iter().filter_map(|topic| outputs_topic(&cluster, topic)));
+    let is_chosen =
+        |name: &&String| args.topics.is_empty() || args.topics.contains(name) || outputs.contains(name);
     let mut counts = Counts::default();
     for topic in cluster.topics.iter().map(|topic| &topic.name).filter(is_chosen) {
         match purge_topic(client, topic, &args, connection, &mut counts).await {

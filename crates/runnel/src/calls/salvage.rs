@@ -46,7 +46,7 @@ pub struct Args {
     archive: Vec<PathBuf>,
     #[command(flatten)]
     key: KeyFile,
-    /// Record it in no archive, although the cluster has backups. Give --above to any restore before the next backup
+    /// Record it in no archive. If the cluster has backups, give --above to any restore before the next backup
     #[arg(long, conflicts_with = "archive")]
     ignore_backups: bool,
 }
@@ -69,9 +69,10 @@ pub async fn salvage(args: Args, connection: &Connection) -> Result<()> {
     let doubted = salvage::doubted(&cluster, &survivors);
     explain(&cluster, &lost, &losses, &doubted, &survivors);
     check_consent(&args, &cluster)?;
-    if cluster.backed_up_at != 0 && args.archive.is_empty() && !args.ignore_backups {
-        let message = "nothing has been changed. The cluster has backups, whose restore must give out higher lives and fencing \
-                       tokens than this salvage. Name their archive with --archive, or add --ignore-backups";
+    // The survivors can't know that there are no backups. They may have missed the first, and hear of none that is of folders.
+    if args.archive.is_empty() && !args.ignore_backups {
+        let message = "nothing has been changed. A later restore must give out higher lives and fencing tokens than this \
+                       salvage. Name each archive of the cluster's backups with --archive, or add --ignore-backups if it has none";
         return Err(refusal(Code::Unsafe, message.into()));
     }
     record(&args, &cluster, None)

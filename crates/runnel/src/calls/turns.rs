@@ -1,7 +1,7 @@
 //! What the command line knows of turns: a conversation's answers are also in channels of another topic.
 
 use anyhow::{Result, anyhow};
-use runnel_client::{Channel, Client, Code, Failure};
+use runnel_client::{Channel, Client, Cluster, Code, Failure};
 use runnel_proto::limits::MAX_NAME_BYTES;
 
 use super::connection::{Connection, Named};
@@ -78,15 +78,19 @@ pub async fn compact_indexes(connection: &Connection) -> Result<(Vec<String>, u6
     Ok((shortfalls, gone_before))
 }
 
+/// The topic that has the answers of this one's conversations, if it holds turns.
+pub fn outputs_topic(cluster: &Cluster, topic: &str) -> Option<String> {
+    let holds_turns = |name: &str| cluster.topic(name.as_bytes()).is_some_and(|topic| topic.holds_turns);
+    Some(format!("{topic}.output")).filter(|outputs| holds_turns(topic) && holds_turns(outputs))
+}
+
 /// An output's name is its conversation's, a slash and a fencing token.
 async fn list_outputs(client: &Client, named: &Named) -> Result<Vec<Channel>, Failure> {
-    let (topic, prefix) = (format!("{}.output", named.topic), format!("{}/", named.channel));
-    let cluster = client.ready().await?;
-    let holds_turns = |name: &str| cluster.topic(name.as_bytes()).is_some_and(|topic| topic.holds_turns);
+    let (cluster, prefix) = (client.ready().await?, format!("{}/", named.channel));
     let mut outputs = Vec::new();
-    if !holds_turns(&named.topic) || !holds_turns(&topic) || prefix.len() >= MAX_NAME_BYTES {
+    let Some(topic) = outputs_topic(&cluster, &named.topic).filter(|_| prefix.len() < MAX_NAME_BYTES) else {
         return Ok(outputs);
-    }
+    };
     let mut listing = client.list(&topic, &prefix);
     while let Some(page) = listing.next_page().await? {
         let names = page.iter().filter_map(|channel| str::from_utf8(&channel.name).ok());

@@ -3,6 +3,8 @@
 use std::fs;
 
 use runnel_bench::cluster::disk;
+use runnel_client::{Channel, Client};
+use serde_json::{Value, json};
 
 use crate::harness::history::{History, flip_first_bit};
 
@@ -78,9 +80,103 @@ async fn a_named_channel_that_lives_on_is_in_the_erasure_s_own_backup_and_in_no_
     history.send(&["chat", "chat/1", "chatter"], "hello").await;
     let first = history.back_up().await;
     history.run("cluster erase --archive archive --channel chat").await.ok();
+    history.run("topic create other").await.ok();
     history.run("cluster erase --archive archive --channel chatter --topic other").await.ok();
     history.restore("").await;
     assert_eq!(history.channels().await, ["chat", "chat/1", "chatter"]);
     history.restore(&format!("--undelete --backup {first}")).await;
     assert_eq!(history.channels().await, ["chatter"]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_record_covers_a_backup_that_only_a_mirror_of_the_archive_has_kept() {
+    let mut history = History::begin();
+    history.send(&["alice/1", "bob"], "hello").await;
+    let (first, mirror) = (history.back_up().await, history.place.path().join("mirror"));
+    disk::copy(&history.archive, &mirror).unwrap();
+    history.cluster.back_up(&history.archive, "--full").await;
+    history.run("backup prune archive --keep-last 1").await.ok();
+    history.run("channel purge alice/ --force").await.ok();
+    history.run("cluster erase --archive archive --prefix alice/").await.ok();
+    // Like `rsync` and `aws s3 sync` by default, this deletes nothing.
+    for file in disk::files(&history.archive) {
+        let copy = mirror.join(file.strip_prefix(&history.archive).unwrap());
+        fs::create_dir_all(copy.parent().unwrap()).unwrap();
+        fs::copy(file, copy).unwrap();
+    }
+    history.archive = mirror;
+    history.restore(&format!("--undelete --backup {first}")).await;
+    assert_eq!(history.channels().await, ["bob"]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn names_that_would_leave_nothing_out_are_refused() {
+    let (history, _, erasure) = erase_alice().await;
+    fs::remove_dir_all(history.archive.join("erasures")).unwrap();
+    for command in
+        ["cluster erase --archive archive", &format!("backup name-erased archive --backup {erasure}")]
+    {
+        history.run(&format!("{command} --channel alice/")).await.failed(1, "--prefix");
+        history.run(&format!("{command} --prefix alice/ --topic defualt")).await.failed(1, "\"defualt\"");
+    }
+    assert_eq!(history.states().await, ["blocked", "complete"]);
+
+    history.run("topic create gone").await.ok();
+    history.back_up().await;
+    history.run("topic delete gone --yes").await.ok();
+    history.back_up().await;
+    history.run("cluster erase --archive archive --topic gone").await.ok();
+}
+
+async fn ask_turns(client: &Client, operation: &str, request: Value) -> Value {
+    let answer = client.turns("chat", u64::MAX).ask(operation, &request.to_string()).await;
+    serde_json::from_str(&answer.unwrap()).unwrap()
+}
+
+/// Each of `ada/kept` and `ada/secret` is a conversation in the topic `chat`, and has an output.
+async fn begin_conversations() -> History {
+    let history = History::begin();
+    let client = history.cluster.client().await;
+    ask_turns(&client, "open", json!({ "max_attempts": 3 })).await;
+    for name in ["ada/kept", "ada/secret"] {
+        let message = json!({
+            "conversation": name, "id": "1", "is_id_new": true, "content": "Hello", "when_busy": "queue", "headers": {}
+        });
+        ask_turns(&client, "send", message).await;
+        client.send(Channel::new(format!("{name}/7")).in_topic("chat.output"), "an answer").await.unwrap();
+    }
+    history
+}
+
+async fn names_in(history: &History, topic: &str) -> Vec<Value> {
+    let listed = history.run(&format!("channel list --topic {topic} --json")).await.json_lines();
+    listed.into_iter().map(|line| line["name"].clone()).collect()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_conversation_s_answers_and_its_name_in_the_index_go_with_it_and_its_neighbours_stay_listed() {
+    for names in ["--channel ada/secret", "--prefix ada/s --topic chat"] {
+        let mut history = begin_conversations().await;
+        let list = json!({ "folder": "ada/", "limit": 10 });
+        ask_turns(&history.cluster.client().await, "list", list.clone()).await;
+        history.run("topic create plain").await.ok();
+        history.run("send --topic plain ada/.conversations mine").await.ok();
+        let first = history.back_up().await;
+        history.run("channel delete ada/secret --topic chat --force").await.ok();
+        history.run(&format!("cluster erase --archive archive {names}")).await.ok();
+
+        history.restore(&format!("--undelete --backup {first}")).await;
+        assert_eq!(names_in(&history, "chat.output").await, ["ada/kept/7"]);
+        assert_eq!(names_in(&history, "chat").await, ["ada/kept"]);
+        assert_eq!(names_in(&history, "plain").await, ["ada/.conversations"]);
+        let listed = ask_turns(&history.cluster.client().await, "list", list).await;
+        assert_eq!(Vec::from_iter(listed.as_array().unwrap().iter().map(|it| &it["name"])), ["ada/kept"]);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_purge_of_a_topic_of_turns_deletes_their_answers_too() {
+    let history = begin_conversations().await;
+    history.run("channel purge ada/s --topic chat --force").await.ok();
+    assert_eq!(names_in(&history, "chat.output").await, ["ada/kept/7"]);
 }

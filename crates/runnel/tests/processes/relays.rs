@@ -479,7 +479,8 @@ async fn a_salvage_needs_only_the_balancer_s_address() {
         namespaces.cut(CLIENT_IP, survivor.ip());
         let operate = async |words: &str| run(&mut runnel(&format!("{words} --servers {balancer}"))).await;
         let salvage = async || {
-            let ended = operate(&format!("cluster salvage --lost 2,3 --accept-data-loss {id:016x}")).await;
+            let words = format!("cluster salvage --lost 2,3 --accept-data-loss {id:016x} --ignore-backups");
+            let ended = operate(&words).await;
             (ended.status != Some(disasters::REFUSED)).then_some(ended)
         };
         until_some("the lost nodes have been silent", salvage).await.ok();

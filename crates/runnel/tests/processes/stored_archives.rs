@@ -138,21 +138,32 @@ async fn an_erasure_of_format_7_is_undone_only_on_the_operator_s_word() {
     .await;
 }
 
+/// The fixture's erasure was in a restored cluster, which did not descend from every earlier backup of the two archives.
+async fn assert_erasure_holds_for_passed_over_backups(fixture: &str) {
+    let root = unpack(fixture);
+    let root = root.path();
+    for (archive, erasure) in [("passed-over", 2), ("second", 1)] {
+        let names = listed(root, archive, "backup").await;
+        assert_eq!(listed(root, archive, "state").await, ["blocked", "blocked", "complete"][2 - erasure..]);
+        for place in 0..erasure {
+            restore_backup(root, archive, place).await.failed(1, "what was erased");
+        }
+        name_erased(root, archive, erasure).await;
+        for name in names {
+            let flags = format!("--as-copy --undelete --backup {name} --from {archive}");
+            assert_restores(root, &flags, "answers.json").await;
+        }
+    }
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn an_erasure_of_format_6_holds_for_a_backup_that_a_restore_had_passed_over() {
-    isolated(async |_| {
-        let root = unpack(ERASURES);
-        let root = root.path();
-        restore_backup(root, "passed-over", 1).await.failed(1, "what was erased");
-        assert_eq!(listed(root, "passed-over", "state").await, ["blocked", "blocked", "complete"]);
-        name_erased(root, "passed-over", 2).await;
-        let names = listed(root, "passed-over", "backup").await;
-        for flags in [format!("--as-copy --backup {}", names[0]), format!("--as-copy --backup {}", names[1])]
-        {
-            assert_restores(root, &format!("{flags} --undelete --from passed-over"), "answers.json").await;
-        }
-    })
-    .await;
+    isolated(async |_| assert_erasure_holds_for_passed_over_backups(ERASURES).await).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_erasure_of_format_7_holds_for_a_backup_that_a_restore_had_passed_over() {
+    isolated(async |_| assert_erasure_holds_for_passed_over_backups("erasures-7-34fe1255").await).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

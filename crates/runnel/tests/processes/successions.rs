@@ -63,8 +63,13 @@ async fn a_client_ends_when_another_cluster_has_taken_all_its_addresses() {
 #[tokio::test(flavor = "multi_thread")]
 async fn a_salvage_asks_for_the_archive_and_a_restore_needs_its_record() {
     let mut history = three_nodes();
-    history.back_up().await;
+    history.send(&["chat"], "hello").await;
     let (id, flags) = (history.cluster.description().await.id, replacing(&history).await);
+    // No node hears of a backup of folders.
+    history.cluster.kill_all();
+    back_up(&history.archive, &history.cluster.folders()).await.ok();
+    history.cluster.start_all();
+    history.cluster.until_whole();
     history.cluster.kill(B).unwrap();
     history.cluster.kill(C).unwrap();
     let order = format!("cluster salvage --lost {B},{C} --accept-data-loss {id:016x}");
