@@ -8,8 +8,8 @@ With CONTROL=1 the refused upload is never stored.
 import os
 
 from cluster import Cluster, addr
-from s3 import Bucket
 from operator_steps import REPLACE
+from s3 import Bucket
 from verdict import judge, require, say
 
 CONTROL = os.environ.get("CONTROL") == "1"

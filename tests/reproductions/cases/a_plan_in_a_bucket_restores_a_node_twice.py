@@ -10,8 +10,8 @@ import subprocess
 import time
 
 from cluster import BIN, Cluster, addr
-from s3 import Bucket
 from operator_steps import REPLACE
+from s3 import Bucket
 from verdict import judge, require
 
 CONTROL = os.environ.get("CONTROL") == "1"

@@ -42,7 +42,9 @@ async def main() -> None:
     before = await serving()
     asked = re.search(r"--accept-data-loss (\w+)", (await run("cluster", "salvage", "--lost", "1,2")).stderr)
     require(asked and before, "No salvage is offered, or nothing serves.")
-    salvaged = await run("cluster", "salvage", "--lost", "1,2", "--accept-data-loss", asked[1], "--ignore-backups")
+    salvaged = await run(
+        "cluster", "salvage", "--lost", "1,2", "--accept-data-loss", asked[1], "--ignore-backups"
+    )
     after = await serving()
     for _ in range(4 if salvaged.returncode else 0):
         if (await run("cluster", "salvage", "--accept-data-loss", asked[1])).returncode == 0:

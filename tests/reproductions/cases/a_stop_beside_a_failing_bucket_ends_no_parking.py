@@ -8,8 +8,8 @@ import os
 import time
 
 from cluster import Cluster
-from s3 import Bucket
 from parking import send_parked_poison
+from s3 import Bucket
 from turn_servers import Fleet, comes_to, statuses, until
 from verdict import judge, require, say
 

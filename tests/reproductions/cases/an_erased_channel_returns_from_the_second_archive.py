@@ -16,7 +16,9 @@ backups = {archive: back_up(cluster, archive=archive) for archive in ["offsite",
 restore(cluster, archive="local")
 cluster.found()
 cluster.cli("channel", "purge", "alice/", "--force", check=True)
-erased = cluster.cli("cluster", "erase", "--prefix", "alice/", *(f"--archive={cluster.root}/{it}" for it in backups))
+erased = cluster.cli(
+    "cluster", "erase", "--prefix", "alice/", *(f"--archive={cluster.root}/{it}" for it in backups)
+)
 say(erased.stderr)
 archive = "local" if os.environ.get("CONTROL") == "1" else "offsite"
 restore(cluster, "--backup", backups[archive], archive=archive)

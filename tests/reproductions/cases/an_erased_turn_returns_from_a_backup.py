@@ -38,7 +38,9 @@ async def main() -> None:
             await turns.delete("chat")
         else:
             require(await turns.trim("chat", time.time() - between) == 1, "The first turn was not trimmed.")
-    erased = cluster.cli("cluster", "erase", "--channel", "chat", "--archive", f"{cluster.root}/archive", check=True)
+    erased = cluster.cli(
+        "cluster", "erase", "--channel", "chat", "--archive", f"{cluster.root}/archive", check=True
+    )
     say(erased.stderr)
     restore(cluster, "--backup", first)
     cluster.found()

@@ -10,8 +10,8 @@ import subprocess
 import threading
 
 from cluster import BIN, Cluster, addr
-from s3 import Bucket
 from operator_steps import REPLACE
+from s3 import Bucket
 from verdict import judge, require, say
 
 CONTROL = os.environ.get("CONTROL") == "1"
@@ -30,9 +30,7 @@ ARCHIVE, cluster = "s3://bucket/chat", Cluster(3, shards=2)
 cluster.cli("send", "chat-1", "hello", check=True)
 cluster.cli("backup", "--to", ARCHIVE, check=True)
 cluster.kill(1, 2, 3)
-planned = cluster.cli(
-    "restore", "plan", *REPLACE, "--from", ARCHIVE, "--nodes", cluster.servers, check=True
-)
+planned = cluster.cli("restore", "plan", *REPLACE, "--from", ARCHIVE, "--nodes", cluster.servers, check=True)
 plan = re.search("[0-9a-f]{16}", planned.stdout)[0]
 restore = [
     "restore",

@@ -28,7 +28,9 @@ require("secret" in cluster.cli("read", "alice/chat").stdout, "The salvage has l
 back_up(cluster)
 
 cluster.cli("channel", "purge", "alice/", "--force", check=True)
-erased = cluster.cli("cluster", "erase", "--prefix", "alice/", "--archive", f"{cluster.root}/archive", "--timeout", "60s")
+erased = cluster.cli(
+    "cluster", "erase", "--prefix", "alice/", "--archive", f"{cluster.root}/archive", "--timeout", "60s"
+)
 say(erased.returncode, erased.stderr.splitlines()[0], erased.stdout.strip())
 if erased.returncode:
     require("salvage" in erased.stderr, f"The erasure failed: {erased.stderr}")

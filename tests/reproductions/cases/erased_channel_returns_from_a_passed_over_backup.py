@@ -39,7 +39,9 @@ require(
 
 say("Alice asks to be erased.")
 cluster.cli("channel", "purge", "alice/", "--force", check=True)
-erased = cluster.cli("cluster", "erase", "--prefix", "alice/", "--archive", f"{cluster.root}/archive", check=True)
+erased = cluster.cli(
+    "cluster", "erase", "--prefix", "alice/", "--archive", f"{cluster.root}/archive", check=True
+)
 say(erased.stderr.splitlines()[0])
 
 returned = []

@@ -7,8 +7,8 @@ import os
 import time
 
 from cluster import Cluster, addr
-from s3 import Bucket
 from operator_steps import REPLACE
+from s3 import Bucket
 from verdict import judge, require, say
 
 CONTROL = os.environ.get("CONTROL") == "1"

@@ -384,7 +384,7 @@ async fn mistaken_folders_and_addresses_are_refused() {
     for (flags, words) in [
         ("--nodes a:1,a:1", "named twice"),
         ("--nodes a", "not HOST:PORT"),
-        ("--nodes 'a:1, b:1'", "not HOST:PORT"),
+        ("--nodes 'a:1, a:1'", "a:1 is named twice"),
         ("--nodes 'a:1 b:1'", "not HOST:PORT"),
         ("--nodes http://a:1", "not HOST:PORT"),
         ("--nodes a:1,0.0.0.0:1", "can't reach"),
