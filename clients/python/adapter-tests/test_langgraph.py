@@ -7,12 +7,14 @@ import json
 import operator
 import uuid
 from collections.abc import AsyncIterator
+from datetime import date
 from typing import Annotated, Any
 
 import pytest
 from ag_ui_langgraph import LangGraphAgent
 from conftest import answering, latest, until
 from langchain.agents import create_agent
+from langchain.agents.middleware import ModelCallLimitMiddleware
 from langchain_core.language_models import BaseChatModel
 from langchain_core.messages import AIMessage, AIMessageChunk, HumanMessage
 from langchain_core.outputs import ChatGenerationChunk
@@ -166,6 +168,87 @@ async def test_a_fixed_answer_arrives_and_the_state_follows_the_branch(turns: Tu
         first = await ask(turns, "book")
         assert (await ask(turns, "pen"))["text"] == "book pen"
         assert (await ask(turns, "ink", parent=first["id"]))["text"] == "book ink"
+
+
+class Account(MessagesState):
+    # The reducer would nest a list that came in as an update.
+    items: Annotated[list[str], lambda items, item: [*items, item]]
+    since: date
+
+
+def till(**schemas: Any) -> Any:
+    def add(state: Account) -> Any:
+        item, since = state["messages"][-1].text, state.get("since", date(2031, 5, 4))
+        text = " ".join([*state["items"], item, f"{since.year}/{len(state['messages'])}"])
+        return {"items": item, "since": since, "messages": [AIMessage(text)]}
+
+    def check(state: Account) -> None:
+        if state["items"][-1] == "gold":
+            interrupt("May I?")
+
+    return StateGraph(Account, **schemas).add_sequence([add, check]).add_edge(START, "add")
+
+
+@pytest.mark.parametrize("narrow", ["", "input_schema", "output_schema", "input_schema output_schema"])
+async def test_a_graph_keeps_its_whole_state_along_the_branch(turns: Turns, narrow: str) -> None:
+    graph = till(**dict.fromkeys(narrow.split(), MessagesState)).compile(InMemorySaver())
+    async with answering(turns, handler_of(graph)):
+        first = await ask(turns, "book")
+        assert (await ask(turns, "pen"))["text"] == "book pen 2031/3"
+        assert (await ask(turns, "ink", parent=first["id"]))["text"] == "book ink 2031/3"
+        await turns.reply("c", (await ask(turns, "gold", "waiting"))["id"], True)
+        await latest(turns, status="completed", text="book ink gold 2031/5")
+        assert (await ask(turns, "map"))["text"] == "book ink gold map 2031/7"
+
+
+async def test_a_graph_goes_on_from_the_one_thread_that_34fe1255_gave_it(turns: Turns) -> None:
+    async def earlier(turn: Any) -> AsyncIterator[str]:
+        config = {"configurable": {"thread_id": turn.conversation}}
+        yield (await graph.ainvoke({"messages": [turn.content]}, config))["messages"][-1].text
+
+    graph = till().compile(InMemorySaver())
+    async with answering(turns, earlier):
+        await ask(turns, "book")
+    async with answering(turns, handler_of(graph)):
+        assert (await ask(turns, "pen"))["text"] == "book pen 2031/3"
+        assert (await ask(turns, "ink"))["text"] == "book pen ink 2031/5"
+
+
+async def test_the_turns_have_the_public_state_if_the_checkpoints_are_gone(turns: Turns) -> None:
+    def add(state: Cart) -> Any:
+        return {"cart": [state["messages"][-1].text]}
+
+    graph = StateGraph(Cart).add_sequence([("rest", lambda _: {}), add]).add_edge(START, "rest")
+    for items in (["book", "pen"], ["ink"]):
+        async with answering(turns, handler_of(graph.compile(InMemorySaver()), show=["cart"])):
+            answers = [await ask(turns, item) for item in items]
+        states = [it["event"]["snapshot"] for it in answers[-1]["parts"] if it["type"] == "ag_ui"]
+        assert all("cart" in state for state in states)
+    assert states[-1] == {"cart": ["book", "pen", "ink"]}
+
+
+async def test_an_agent_s_middleware_keeps_its_private_state(turns: Turns) -> None:
+    model, limit = Model(prompts=[]), ModelCallLimitMiddleware(thread_limit=2)
+    graph = create_agent(model, middleware=[limit], checkpointer=InMemorySaver())
+    async with answering(turns, handler_of(graph)):
+        for content in "abc":
+            await ask(turns, content)
+    assert model.prompts == [["a"], ["a", "re a", "b"]]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a known graph's own checkpoint is copied")
+@pytest.mark.parametrize("is_wrapped", [False, True])
+async def test_a_subgraph_or_a_wrapped_graph_keeps_its_private_state(turns: Turns, is_wrapped: bool) -> None:
+    def wrapped(turn: Any) -> Any:
+        return ag_ui.run(lambda it: LangGraphAgent(name="shop", graph=graph).run(it), turn, name="shop")
+
+    builder = till(input_schema=MessagesState)
+    if not is_wrapped:
+        builder = StateGraph(MessagesState).add_node("till", builder.compile(True)).add_edge(START, "till")
+    graph = builder.compile(InMemorySaver())
+    async with answering(turns, wrapped if is_wrapped else handler_of(graph)):
+        await ask(turns, "book")
+        assert (await ask(turns, "pen"))["text"].startswith("book pen")
 
 
 @pytest.mark.parametrize("is_direct", [False, True])

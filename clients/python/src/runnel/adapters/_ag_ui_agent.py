@@ -23,6 +23,7 @@ from ..turns._attempt import DEFAULT_WAIT, Restart, log
 from . import _content, _parts
 from ._ag_ui_reader import MESSAGE, Reader, for_answer
 from ._ag_ui_state import Audience, Json, State
+from ._langgraph import Graph
 from ._runs import Run
 
 Agent = Callable[[RunAgentInput], AsyncIterator[BaseEvent]]
@@ -77,7 +78,11 @@ class _Thread:
         self._parts: list[Part] = []
         self._has_earlier_media = True
         kept = (part for each in turn.history for part in each["parts"] if part["type"] == _parts.STATE)
-        self._state: Any = [None, *(part.get("result") for part in kept if part.get("name") == name)][-1]
+        # Earlier releases have stored no state, and the conversation was their thread.
+        first = {"checkpoint": {"thread_id": turn.conversation}} if turn.history else {}
+        last: Json = [first, *(part for part in kept if part.get("name") == name)][-1]
+        self._state: Any = last.get("result")
+        self._graph, self._checkpoint = Graph.behind(agent), last.get("checkpoint")
         self.resume: list[Json] = []
 
     async def run(self, step: str) -> AsyncGenerator[Part, None]:
@@ -95,8 +100,11 @@ class _Thread:
         self._id, self._has_earlier_media = stored.get("thread", turn.conversation), stored.get("media", True)
         self._state = turn.steps[stored["state"]] if stored.get("state") else None
         self._parts += _stored_parts(turn, step)
-        if had_state or self._state is not None:
-            for part in self._messages.add({"type": _parts.STATE, "name": self._name, "result": self._state}):
+        if had_state or self._state is not None or "checkpoint" in stored:
+            kept = {"type": _parts.STATE, "name": self._name, "result": self._state}
+            if "checkpoint" in stored:
+                kept["checkpoint"] = stored["checkpoint"]
+            for part in self._messages.add(kept):
                 yield part
 
     def _vetted(self, parts: list[Part]) -> Iterator[Part]:
@@ -113,8 +121,7 @@ class _Thread:
         while True:
             request, state = self._request(step), State(self._state, self._audience)
             reader = Reader(turn, request, self._parts, state, self._messages)
-            # The agent may change what it is given.
-            events = self._agent(RunAgentInput.model_validate(json.loads(json.dumps(request))))
+            events = self._start(request)
             try:
                 if self._may_differ_from_pages():
                     for part in reader.take(StateSnapshotEvent(snapshot=self._state)):
@@ -144,11 +151,20 @@ class _Thread:
             "thread": request["threadId"],
             "media": self._has_earlier_media,
         }
+        if self._graph:
+            stored["checkpoint"] = await self._graph.last_checkpoint(request["threadId"])
         if (kept := state.to_keep) is not None:
             stored["state"] = await _store_ahead(turn, f"{step}-state", kept)
         await _store_run(turn, step, reader.parts, stored)
         if turn._attempt and (has_given_failed_parts or reader.has_given_wrong_parts()):
             raise Restart
+
+    def _start(self, request: Json) -> AsyncIterator[BaseEvent]:
+        # The agent may change what it is given.
+        input = RunAgentInput.model_validate(json.loads(json.dumps(request)))
+        return (
+            self._graph.run(input, self._checkpoint) if self._graph and not self._id else self._agent(input)
+        )
 
     def _may_differ_from_pages(self) -> bool:
         """Pages have had the changes of state of a run that was cut short, and the agent goes on without."""
