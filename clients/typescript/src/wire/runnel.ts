@@ -872,6 +872,8 @@ export interface Offer {
   channel: Uint8Array;
   token: bigint;
   offer: bigint;
+  deaths: number;
+  isCrashLooping: boolean;
 }
 
 export interface Loan {
@@ -886,6 +888,7 @@ export interface Pass {
   channel: Uint8Array;
   offer: bigint;
   leave: boolean;
+  leastDeaths: number;
 }
 
 export interface Rejoin {
@@ -5751,7 +5754,7 @@ export const PoolSize: MessageFns<PoolSize> = {
 };
 
 function createBaseOffer(): Offer {
-  return { shard: 0, member: 0n, channel: new Uint8Array(0), token: 0n, offer: 0n };
+  return { shard: 0, member: 0n, channel: new Uint8Array(0), token: 0n, offer: 0n, deaths: 0, isCrashLooping: false };
 }
 
 export const Offer: MessageFns<Offer> = {
@@ -5779,6 +5782,12 @@ export const Offer: MessageFns<Offer> = {
         throw new globalThis.Error("value provided for field message.offer of type uint64 too large");
       }
       writer.uint32(40).uint64(message.offer);
+    }
+    if (message.deaths !== 0) {
+      writer.uint32(1480).uint32(message.deaths);
+    }
+    if (message.isCrashLooping !== false) {
+      writer.uint32(1488).bool(message.isCrashLooping);
     }
     return writer;
   },
@@ -5834,6 +5843,22 @@ export const Offer: MessageFns<Offer> = {
             }
 
             message.offer = reader.uint64() as bigint;
+            continue;
+          }
+          case 185: {
+            if (tag !== 1480) {
+              break;
+            }
+
+            message.deaths = reader.uint32();
+            continue;
+          }
+          case 186: {
+            if (tag !== 1488) {
+              break;
+            }
+
+            message.isCrashLooping = reader.bool();
             continue;
           }
         }
@@ -5921,7 +5946,7 @@ export const Loan: MessageFns<Loan> = {
 };
 
 function createBasePass(): Pass {
-  return { shard: 0, member: 0n, channel: new Uint8Array(0), offer: 0n, leave: false };
+  return { shard: 0, member: 0n, channel: new Uint8Array(0), offer: 0n, leave: false, leastDeaths: 0 };
 }
 
 export const Pass: MessageFns<Pass> = {
@@ -5946,6 +5971,9 @@ export const Pass: MessageFns<Pass> = {
     }
     if (message.leave !== false) {
       writer.uint32(40).bool(message.leave);
+    }
+    if (message.leastDeaths !== 0) {
+      writer.uint32(1456).uint32(message.leastDeaths);
     }
     return writer;
   },
@@ -6001,6 +6029,14 @@ export const Pass: MessageFns<Pass> = {
             }
 
             message.leave = reader.bool();
+            continue;
+          }
+          case 182: {
+            if (tag !== 1456) {
+              break;
+            }
+
+            message.leastDeaths = reader.uint32();
             continue;
           }
         }

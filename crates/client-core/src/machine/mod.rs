@@ -10,6 +10,7 @@ mod bearer;
 mod calls;
 mod holds;
 mod hosts;
+mod isolation;
 mod merging;
 mod pools;
 mod room;
@@ -143,6 +144,7 @@ pub struct Machine {
     last_member: u64,
     /// The holds that are loans.
     loans: BTreeMap<HoldId, Terms>,
+    isolation: isolation::Isolation,
 }
 
 impl Machine {
@@ -186,6 +188,7 @@ impl Machine {
             members: BTreeMap::new(),
             last_member: 0,
             loans: BTreeMap::new(),
+            isolation: isolation::Isolation::default(),
         };
         machine.ask_for_token(now);
         machine.connections.explore(None, &mut machine.agenda);

@@ -204,9 +204,11 @@ impl Machine {
         let (id, shard, window) = (MemberId(offer.member), ShardId(offer.shard), self.config.window);
         let is_taker =
             self.live_member(id).is_some_and(|member| member.reach.covers(shard) && member.free() > 0);
+        let least_deaths = if is_taker { self.isolation.admit(now, &offer).err() } else { None };
         let number = self.session(shard).next_number();
         let leave = match self.live_member(id) {
             Some(member) if !member.reach.covers(shard) => !member.belongs_in(shard),
+            Some(_) if least_deaths.is_some() => false,
             Some(member) if is_taker => {
                 member.borrowing(now, (shard, number));
                 let borrow = member.pool.borrow(&offer, window);
@@ -222,7 +224,14 @@ impl Machine {
             None => true,
         };
         let wire::Offer { shard, member, channel, offer, .. } = offer;
-        self.pass(wire::Pass { shard, member, channel, offer, leave });
+        self.pass(wire::Pass {
+            shard,
+            member,
+            channel,
+            offer,
+            leave,
+            least_deaths: least_deaths.unwrap_or(0),
+        });
     }
 
     /// Only a member's latest join in a shard is awaited, so this is the answer to that one.
@@ -278,6 +287,7 @@ impl Machine {
         if let Some(answer::Kind::Held(held)) = answer {
             let held = Held::from_wire(call.0, held);
             let hold = self.add_hold(&borrow.wire, &held);
+            self.isolation.borrowed(id, &borrow.wire.channel, asked.and(Some(hold)));
             let Some(asked) = asked else {
                 self.release_untaken(now, hold);
                 return self.tell_of_room(now, id);
@@ -289,6 +299,8 @@ impl Machine {
             member.waiting.push_back((hold, Lent { channel, held, asked }));
             self.loans.insert(hold, terms);
             self.announce_member(id);
+        } else {
+            self.isolation.borrowed(id, &borrow.wire.channel, None);
         }
         self.tell_of_room(now, id);
     }
@@ -316,6 +328,7 @@ impl Machine {
 
     /// A hold has been let go of, which makes room if it was a loan.
     pub(super) fn free_room(&mut self, now: Instant, hold: HoldId) {
+        self.isolation.released(hold);
         if let Some(Terms { member: id, .. }) = self.loans.remove(&hold)
             && let Some(member) = self.live_member(id)
         {

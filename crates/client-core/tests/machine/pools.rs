@@ -36,6 +36,41 @@ fn offer(stage: &mut Stage, channel: &'static str) {
     stage.tell(1, event::Kind::Offer(offer));
 }
 
+/// Offers a channel that has lost so many workers to a member with room, and says whether it is borrowed.
+fn takes(stage: &mut Stage, channel: &'static str, deaths: u32, is_crash_looping: bool) -> bool {
+    let offer = wire::Offer { shard: 1, member: 1, channel: channel.into(), ..wire::Offer::default() };
+    stage.tell(1, event::Kind::Offer(wire::Offer { deaths, is_crash_looping, ..offer }));
+    stage.requests().iter().any(|request| request.ends_with(&format!("attach {channel}")))
+}
+
+#[test]
+fn a_channel_that_has_lost_three_workers_keeps_others_out_until_its_loan_ends_or_for_8_s() {
+    for ending in ["refusal", "release", "time"] {
+        let mut stage = Stage::new(config());
+        let member = stage.machine.join(stage.now, Pool::new().room(8)).unwrap();
+        stage.settle();
+        stage.opened(1, 1, SESSION);
+        stage.answer(1, 2, done());
+        assert!(takes(&mut stage, "job", 3, false));
+        assert!(!takes(&mut stage, "new", 0, false) && !takes(&mut stage, "looping", 5, true));
+        assert!(takes(&mut stage, "neighbour", 3, false));
+        if ending == "refusal" {
+            stage.answer(1, 3, refused(Code::NotAvailable));
+        } else {
+            stage.answer(1, 3, held(5, 0));
+            let (hold, _) = stage.machine.take_loan(stage.now, member).unwrap().unwrap();
+            assert!(!takes(&mut stage, "new", 0, false));
+            if ending == "release" {
+                stage.machine.release(stage.now, hold);
+            } else {
+                stage.now = stage.now + Duration::from_secs(8);
+                assert!(takes(&mut stage, "next", 4, true), "no second stretch may follow at once");
+            }
+        }
+        assert!(takes(&mut stage, "new", 0, false), "after its {ending}");
+    }
+}
+
 #[test]
 fn a_full_member_passes_and_joins_again_once_the_application_lets_go() {
     let (mut stage, _, hold) = lent();

@@ -1,6 +1,6 @@
 //! Real data folders of earlier formats open whole, as they are or through `runnel migrate`.
 //!
-//! `scripts/record-folders` wrote each archive in `tests/folders`, with the answers that the build of that time gave.
+//! `scripts/record-folders` wrote each `format` archive in `tests/folders`, with the answers that the build of that time gave.
 //! The folders name fixed ports, so the nodes run in a network namespace.
 
 use std::fs;
@@ -155,6 +155,30 @@ async fn killed_folders_of_format_7_open_as_they_are() {
     isolated(async |_| {
         let root = unpack("format-7-34fe1255");
         assert_opens_whole(root.path(), root.path()).await;
+    })
+    .await;
+}
+
+/// One node of `34fe1255` was copied just after the third death in each of three topics with `max_attempts` of 2.
+/// In `die` the workers crashed, and in `late` they did so after their deadlines. In `silent` the last fell silent.
+#[tokio::test(flavor = "multi_thread")]
+async fn deaths_in_a_log_of_format_7_count_and_park_as_they_did() {
+    isolated(async |_| {
+        let root = unpack("deaths-7-34fe1255");
+        for (folder, expected) in [
+            ("crashed", [(3, true), (0, false), (2, false)]),
+            ("overrun", [(3, true), (3, true), (2, false)]),
+            ("silent", [(3, true), (3, true), (3, false)]),
+        ] {
+            let serve = format!("serve --data {folder} --listen 127.0.0.1:22010");
+            let _node = Running::start(runnel(&serve).current_dir(&root));
+            for (topic, (attempts, parked)) in ["die", "late", "silent"].into_iter().zip(expected) {
+                let found =
+                    call(&format!("channel inspect c --topic {topic} --servers 127.0.0.1:22010")).await;
+                let then = serde_json::json!({ "attempts": attempts, "parked": parked });
+                assert_says_the_same(&found.json()["groups"][0]["paused"], &then);
+            }
+        }
     })
     .await;
 }

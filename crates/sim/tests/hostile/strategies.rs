@@ -187,10 +187,18 @@ pub fn request() -> impl Strategy<Value = request::Kind> {
         },
     );
     let deferred = small_number().prop_map(|holds| Kind::Deferred(wire::Deferred { shard: SHARD, holds }));
-    let pass = (option::weighted(0.1, small_number()), number(), channel(), number(), any::<bool>())
-        .prop_map(|(shard, member, channel, offer, leave)| {
-            Kind::Pass(wire::Pass { shard: shard.unwrap_or(SHARD), member, channel, offer, leave })
-        });
+    let pass =
+        (option::weighted(0.1, small_number()), number(), channel(), number(), any::<bool>(), small_number())
+            .prop_map(|(shard, member, channel, offer, leave, least_deaths)| {
+                Kind::Pass(wire::Pass {
+                    shard: shard.unwrap_or(SHARD),
+                    member,
+                    channel,
+                    offer,
+                    leave,
+                    least_deaths,
+                })
+            });
     let plain = [Kind::Ping, Kind::Vouch, Kind::Cluster].map(|kind| kind(Empty {}));
     let statuses = [false, true].map(|probe| Kind::Status(wire::StatusRequest { probe }));
     prop_oneof![

@@ -102,6 +102,45 @@ fn a_stream_of_poison_messages_stops_no_bystander() {
     });
 }
 
+/// `chat` needs 6 s at a stretch. Twenty poison messages kill two workers at once, and each is back after 2 s.
+#[test]
+fn a_job_gets_through_while_poison_messages_kill_every_worker_as_it_starts() {
+    play_so_often(3, modelled, |world, client| {
+        limit_attempts(world, client, 3);
+        world.sent(client);
+        let hire = |world: &mut World| {
+            let member = world.add_client();
+            (member, world.join_pool(member, Terms { room: 64, ..Terms::new("default", GROUP) }))
+        };
+        // Each has the step at which it began the job, or at which it died.
+        let mut workers = [(None, -20); 2];
+        for step in 0..900 {
+            if step % 10 == 0 && step < 200 {
+                send_to(world, client, &Subject::new("default", &format!("bad{step}")));
+            }
+            world.run_for(millis(100));
+            for (hired, since) in &mut workers {
+                let Some((member, worker)) = *hired else {
+                    *hired = (step >= *since + 20).then(|| hire(world));
+                    *since = if hired.is_some() { step } else { *since };
+                    continue;
+                };
+                let loans = world.worker(worker).loans.clone();
+                if loans.iter().any(|&loan| *world.hold(loan).subject() != chat()) {
+                    world.kill_client(member);
+                    (*hired, *since) = (None, step);
+                } else if loans.is_empty() {
+                    *since = step;
+                } else if step >= *since + 60 {
+                    commit_all(world, loans[0]);
+                    return workers.iter().flat_map(|it| it.0).for_each(|(it, _)| world.close_client(it));
+                }
+            }
+        }
+        panic!("the job is not done: {:?}", paused(world, client, &chat()));
+    });
+}
+
 /// Has a new worker borrow these channels, commit their messages and leave. Each must then have nothing unread.
 fn assert_a_new_worker_finishes(world: &mut World, client: ClientId, subjects: &[Subject]) {
     let (_, worker) = hire(world);

@@ -776,18 +776,22 @@ class PoolSize(_message.Message):
     def __init__(self, members: _Optional[int] = ..., with_room: _Optional[int] = ...) -> None: ...
 
 class Offer(_message.Message):
-    __slots__ = ("shard", "member", "channel", "token", "offer")
+    __slots__ = ("shard", "member", "channel", "token", "offer", "deaths", "is_crash_looping")
     SHARD_FIELD_NUMBER: _ClassVar[int]
     MEMBER_FIELD_NUMBER: _ClassVar[int]
     CHANNEL_FIELD_NUMBER: _ClassVar[int]
     TOKEN_FIELD_NUMBER: _ClassVar[int]
     OFFER_FIELD_NUMBER: _ClassVar[int]
+    DEATHS_FIELD_NUMBER: _ClassVar[int]
+    IS_CRASH_LOOPING_FIELD_NUMBER: _ClassVar[int]
     shard: int
     member: int
     channel: bytes
     token: int
     offer: int
-    def __init__(self, shard: _Optional[int] = ..., member: _Optional[int] = ..., channel: _Optional[bytes] = ..., token: _Optional[int] = ..., offer: _Optional[int] = ...) -> None: ...
+    deaths: int
+    is_crash_looping: bool
+    def __init__(self, shard: _Optional[int] = ..., member: _Optional[int] = ..., channel: _Optional[bytes] = ..., token: _Optional[int] = ..., offer: _Optional[int] = ..., deaths: _Optional[int] = ..., is_crash_looping: bool = ...) -> None: ...
 
 class Loan(_message.Message):
     __slots__ = ("member", "deadline", "turn")
@@ -800,18 +804,20 @@ class Loan(_message.Message):
     def __init__(self, member: _Optional[int] = ..., deadline: _Optional[int] = ..., turn: _Optional[int] = ...) -> None: ...
 
 class Pass(_message.Message):
-    __slots__ = ("shard", "member", "channel", "offer", "leave")
+    __slots__ = ("shard", "member", "channel", "offer", "leave", "least_deaths")
     SHARD_FIELD_NUMBER: _ClassVar[int]
     MEMBER_FIELD_NUMBER: _ClassVar[int]
     CHANNEL_FIELD_NUMBER: _ClassVar[int]
     OFFER_FIELD_NUMBER: _ClassVar[int]
     LEAVE_FIELD_NUMBER: _ClassVar[int]
+    LEAST_DEATHS_FIELD_NUMBER: _ClassVar[int]
     shard: int
     member: int
     channel: bytes
     offer: int
     leave: bool
-    def __init__(self, shard: _Optional[int] = ..., member: _Optional[int] = ..., channel: _Optional[bytes] = ..., offer: _Optional[int] = ..., leave: bool = ...) -> None: ...
+    least_deaths: int
+    def __init__(self, shard: _Optional[int] = ..., member: _Optional[int] = ..., channel: _Optional[bytes] = ..., offer: _Optional[int] = ..., leave: bool = ..., least_deaths: _Optional[int] = ...) -> None: ...
 
 class Rejoin(_message.Message):
     __slots__ = ("shard", "member")

@@ -7,6 +7,7 @@
 use std::collections::BTreeSet;
 
 use runnel_model::ids::{ConnectionId, Map};
+use runnel_model::time::Instant;
 use runnel_proto::wire::PoolSize;
 
 /// The most offers that one member can have unanswered in one shard.
@@ -29,6 +30,9 @@ struct Member {
     /// Its last join said that it has no room. It gets an offer all the same, so that it says when it has some.
     is_busy: bool,
     keeps_alive: bool,
+    /// Until then its client isolates a loan, and takes only channels that have had `least_deaths`.
+    isolates_until: Instant,
+    least_deaths: u32,
     /// How many of the whole pool's members it stands for.
     weight: u32,
     /// Its place in the rotation: a random 32-bit number at first, and then a count above all of those.
@@ -78,6 +82,15 @@ impl Members {
     /// The members that have room for an offer. The first is the one whose turn it is.
     pub fn in_turn(&self) -> impl Iterator<Item = MemberId> + '_ {
         self.with_room.iter().map(|rank| rank.id)
+    }
+
+    /// The fewest deaths that a channel needs to be taken by this member, if its client isolates a loan.
+    pub fn least_deaths(&self, id: MemberId, now: Instant) -> Option<u32> {
+        self.all.get(&id).filter(|member| now < member.isolates_until).map(|member| member.least_deaths)
+    }
+
+    pub fn isolates(&mut self, id: MemberId, least_deaths: u32, until: Instant) {
+        self.all.entry(id).and_modify(|it| (it.least_deaths, it.isolates_until) = (least_deaths, until));
     }
 
     pub fn keeps_alive(&self, id: MemberId) -> bool {

@@ -304,7 +304,10 @@ impl Pools {
         let id = MemberId { connection, number: pass.member };
         let Some(pool) = self.of(id) else { return };
         cx.local.counters.offers_withdrawn += u64::from(pool.waiting.withdraw(&pass.channel, pass.offer));
-        pool.members.answered(id, true);
+        pool.members.answered(id, pass.least_deaths == 0);
+        if pass.least_deaths != 0 {
+            pool.members.isolates(id, pass.least_deaths, cx.now + OFFER_TIMEOUT);
+        }
         if pass.leave {
             self.dismiss_member(id);
         }
@@ -413,10 +416,14 @@ impl Pools {
             if pool.waiting.is_sorting && now.instant < pool.began_at + SORTING_TIMEOUT {
                 continue;
             }
-            while pool.waiting.ready_count() > 0 {
-                let Some(id) = pool.members.in_turn().next() else { break };
+            while pool.members.in_turn().next().is_some() && pool.waiting.ready_count() > 0 {
                 pool.waiting.skip_expected(now, |session| holders.expected_until(session, cx));
-                let Some((channel, candidate)) = pool.waiting.offer(*offers + 1) else { break };
+                let offer_to = |id| {
+                    Some((id, pool.waiting.offer(*offers + 1, pool.members.least_deaths(id, now.instant))?))
+                };
+                let Some((id, (channel, candidate))) = pool.members.in_turn().find_map(offer_to) else {
+                    break;
+                };
                 *offers += 1;
                 pool.first_offer_after
                     .get_or_insert_with(|| pool.sweep.as_ref().map(Sweep::last_name).unwrap_or_default());
@@ -434,6 +441,8 @@ impl Pools {
                     channel,
                     token: candidate.token.0,
                     offer: *offers,
+                    deaths: candidate.deaths.into(),
+                    is_crash_looping: candidate.is_crash_looping,
                 };
                 cx.local.clients.send(id.connection, event::Kind::Offer(offer));
             }
@@ -549,6 +558,7 @@ fn candidate(
         return None;
     }
     let age = Age { since: record.waits_since(cursor), life: record.life };
+    let (deaths, is_crash_looping) = (cursor.worker_deaths, cursor.is_crash_looping);
     if let Some(lease) = cursor.lease() {
         let open_at = cursor.open_at().max(lease.lapses_at);
         return Some(Candidate {
@@ -557,6 +567,8 @@ fn candidate(
             absent_until: Instant::ZERO,
             open_at,
             age,
+            deaths,
+            is_crash_looping,
         });
     }
     // A token without a hold is one whose attach has yet to be answered, or whose holder may be back.
@@ -571,7 +583,15 @@ fn candidate(
         )),
     };
     let session = cursor.is_held_by_session().then_some(cursor.session());
-    Some(Candidate { token: cursor.token(), session, absent_until, open_at: cursor.open_at(), age })
+    Some(Candidate {
+        token: cursor.token(),
+        session,
+        absent_until,
+        open_at: cursor.open_at(),
+        age,
+        deaths,
+        is_crash_looping,
+    })
 }
 
 fn both_clocks(cx: &mut LeaderContext) -> Now {

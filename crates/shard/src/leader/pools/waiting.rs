@@ -22,6 +22,9 @@ pub struct Candidate {
     /// The end of its suspension, back-off or lease.
     pub open_at: LogTime,
     pub age: Age,
+    /// How many workers have died with its first unread message.
+    pub deaths: u8,
+    pub is_crash_looping: bool,
 }
 
 /// Orders the channels that a new pool finds, by what their records tell of when they became lendable.
@@ -75,9 +78,37 @@ enum Stage {
     Taken,
 }
 
+/// The channels that can be offered now.
+#[derive(Default)]
+struct Ready {
+    all: BTreeMap<Place, Bytes>,
+    /// Those that a client may take beside an isolated loan, by their deaths.
+    bereft: BTreeSet<(u32, Place)>,
+}
+
+impl Ready {
+    fn insert(&mut self, place: Place, name: Bytes, candidate: &Candidate) {
+        self.all.insert(place, name);
+        if candidate.deaths > 0 && !candidate.is_crash_looping {
+            self.bereft.insert((candidate.deaths.into(), place));
+        }
+    }
+
+    fn remove(&mut self, place: Place, candidate: &Candidate) {
+        self.all.remove(&place);
+        self.bereft.remove(&(candidate.deaths.into(), place));
+    }
+
+    fn first(&self, least_deaths: Option<u32>) -> Option<(&Place, &Bytes)> {
+        let Some(deaths) = least_deaths else { return self.all.first_key_value() };
+        let head = Place { age: Age { since: 0, life: 0 }, number: 0 };
+        self.all.get_key_value(&self.bereft.range((deaths, head)..).next()?.1)
+    }
+}
+
 pub struct Waiting {
     all: Map<Bytes, (Candidate, Stage)>,
-    ready: BTreeMap<Place, Bytes>,
+    ready: Ready,
     later: BTreeSet<(LogTime, Bytes)>,
     places: u64,
     limit: usize,
@@ -100,7 +131,7 @@ impl Waiting {
 
     /// How many of the channels in memory could be lent now.
     pub fn ready_count(&self) -> usize {
-        self.ready.len()
+        self.ready.all.len()
     }
 
     /// How many channels a sweep may bring at a time, if it may go on or, with `anew`, begin.
@@ -108,7 +139,7 @@ impl Waiting {
     /// A sweep keeps the queue fuller than news may, so under a lasting backlog every channel has to
     /// wait for the sweep to come round, and busy ones can't crowd out the rest.
     pub fn room_for_sweep(&self, anew: bool) -> Option<usize> {
-        (self.ready.len() < self.limit * if anew { 2 } else { 3 } / 4).then_some(self.limit / 4)
+        (self.ready.all.len() < self.limit * if anew { 2 } else { 3 } / 4).then_some(self.limit / 4)
     }
 
     /// Takes the latest on a channel. One that a sweep has found is kept however long the queue is.
@@ -151,10 +182,10 @@ impl Waiting {
                 self.all.remove(&name);
                 self.leave_to_sweep(due);
             }
-        } else if self.ready.len() < room {
+        } else if self.ready.all.len() < room {
             self.places += 1;
             let place = Place { age, number: self.places };
-            self.ready.insert(place, name.clone());
+            self.ready.insert(place, name.clone(), &candidate);
             self.all.insert(name, (candidate, Stage::Ready(place)));
         } else {
             self.leave_to_sweep(now.time);
@@ -168,7 +199,7 @@ impl Waiting {
     pub fn remove(&mut self, name: &[u8]) {
         match self.all.remove_entry(name) {
             Some((name, (_, Stage::Later { due, .. }))) => drop(self.later.remove(&(due, name))),
-            Some((_, (_, Stage::Ready(place)))) => drop(self.ready.remove(&place)),
+            Some((_, (candidate, Stage::Ready(place)))) => self.ready.remove(place, &candidate),
             _ => {}
         }
     }
@@ -187,7 +218,7 @@ impl Waiting {
 
     /// Takes channels off the heads of the queues while their holders are expected back, and keeps them for later.
     pub fn skip_expected(&mut self, now: Now, expected_until: impl Fn(SessionId) -> Instant) {
-        while let Some((_, name)) = self.ready.first_key_value()
+        while let Some((_, name)) = self.ready.first(None)
             && let candidate = self.all[name].0
             && let Some(absent_until) = candidate.session.map(&expected_until)
             && absent_until > now.instant
@@ -202,22 +233,24 @@ impl Waiting {
         self.all.get(name).map(|&(candidate, _)| candidate)
     }
 
-    /// The channel that has waited longest, and what is known of it.
-    pub fn offer(&mut self, offer: u64) -> Option<(Bytes, Candidate)> {
-        let (place, name) = self.ready.pop_first()?;
+    /// The channel that has waited longest, and what is known of it. With `least_deaths`, it is one that has had
+    /// so many and is in no crash loop.
+    pub fn offer(&mut self, offer: u64, least_deaths: Option<u32>) -> Option<(Bytes, Candidate)> {
+        let (place, name) = self.ready.first(least_deaths).map(|(&place, name)| (place, name.clone()))?;
         let (candidate, stage) = self.all.get_mut(&name).expect("it is listed");
+        self.ready.remove(place, candidate);
         *stage = Stage::Offered { place, offer };
         Some((name, *candidate))
     }
 
     /// Puts a channel back where it was, unless something has happened to it since that offer. Says whether it did.
     pub fn withdraw(&mut self, name: &[u8], withdrawn: u64) -> bool {
-        if let Some((name, (_, stage))) = self.all.get_key_value_mut(name)
+        if let Some((name, (candidate, stage))) = self.all.get_key_value_mut(name)
             && let Stage::Offered { place, offer } = *stage
             && offer == withdrawn
         {
             *stage = Stage::Ready(place);
-            self.ready.insert(place, name.clone());
+            self.ready.insert(place, name.clone(), candidate);
             return true;
         }
         false
@@ -242,6 +275,8 @@ mod tests {
         absent_until: Instant::ZERO,
         open_at: 0,
         age: Age::NEWEST,
+        deaths: 0,
+        is_crash_looping: false,
     };
 
     fn at(time: LogTime) -> Now {
@@ -249,16 +284,26 @@ mod tests {
     }
 
     fn drain(waiting: &mut Waiting) -> Vec<u8> {
-        std::iter::from_fn(|| waiting.offer(0)).map(|(name, ..)| name[0]).collect()
+        std::iter::from_fn(|| waiting.offer(0, None)).map(|(name, ..)| name[0]).collect()
     }
 
     #[test]
     fn a_channel_keeps_its_place_through_further_sends_and_a_declined_offer() {
         let mut waiting = Waiting::new(8);
         [1, 2, 3, 1].into_iter().for_each(|name| waiting.set(&[name], Some(FREE), at(0), false));
-        waiting.offer(7);
+        waiting.offer(7, None);
         waiting.withdraw(&[1], 7);
         assert_eq!(drain(&mut waiting), [1, 2, 3]);
+    }
+
+    #[test]
+    fn a_client_that_isolates_a_loan_is_offered_what_it_takes_and_the_rest_keep_their_places() {
+        let mut waiting = Waiting::new(16);
+        for (name, deaths, is_crash_looping) in [(1, 0, false), (2, 2, false), (3, 5, true), (4, 3, false)] {
+            waiting.set(&[name], Some(Candidate { deaths, is_crash_looping, ..FREE }), at(0), false);
+        }
+        assert_eq!(waiting.offer(7, Some(3)).map(|(name, _)| name[0]), Some(4));
+        assert_eq!((waiting.offer(8, Some(3)), drain(&mut waiting)), (None, vec![1, 2, 3]));
     }
 
     #[test]
@@ -292,7 +337,7 @@ mod tests {
         let mut waiting = Waiting::new(8);
         (1..=8).for_each(|name| waiting.set(&[name], Some(Candidate { open_at: 5, ..FREE }), at(0), false));
         waiting.wake(at(5));
-        waiting.offer(1);
+        waiting.offer(1, None);
         assert!(waiting.room_for_sweep(true).is_some());
     }
 
