@@ -67,4 +67,4 @@ A message that kills the only server at irregular times cannot be told from long
 Six variants that weighed the durations in other ways left 18% to 31% of 20 answers waiting for over a minute, against 45% without the excuse above and 29% with it. That is a known issue.
 
 Many poison messages at once are another. In `poison-parks-a-bystander`, twenty of them killed two workers 80 times. The harmless job shared ten of those deaths, and was still backing off after two minutes.
-The drains used to get it through.
+The drains used to get it through. [3610](3610-drains-or-back-offs.md) brought a little isolation back for that.

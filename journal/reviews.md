@@ -31,3 +31,4 @@
 - [3580](3580-breaking-the-chained-keys.md) No key of cold history outlived its message. A new group could cut an old pack, and sealing takes up to 62 times as long.
 - [3591](3591-breaking-stored-positions.md) Commits and leases took positions from before a restore, and a commit inside a character drops its start. The changed judge of erasure is as strict.
 - [3630](3630-breaking-exact-restores.md) Exact restores lost nothing. Erased channels returned from a mirror, from the outputs and from a folder's index, and a salvage could go unrecorded.
+- [3610](3610-drains-or-back-offs.md) Drains delay innocent turns for minutes, and back-offs alone starve a job among many poison messages. A short isolation mends that.

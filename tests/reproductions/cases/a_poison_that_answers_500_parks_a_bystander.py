@@ -1,7 +1,6 @@
 """Under `runnel turns serve`, a poison message makes its handler answer 500 and exit. Its user sends it three times. Another user's turn is parked.
 
-docs/build/turns.md: "Innocent turns are delayed, but not parked by poison messages." docs/build/turns-any-language.md: "A last attempt that fails
-together with another turn is not counted". CONTROL=1 exits without the 500. With TORN=1 it dies in the middle of a line instead.
+CONTROL=1 exits without the 500. With TORN=1 it dies in the middle of a line instead.
 """
 
 import asyncio

@@ -1,6 +1,6 @@
 """Under `runnel turns serve`, a message makes its handler exit just after a whole answer. It is sent three times. Another user's turn is parked.
 
-docs/build/turns.md: "Innocent turns are delayed, but not parked by poison messages." CONTROL=1 exits before the answer.
+CONTROL=1 exits before the answer.
 """
 
 import asyncio

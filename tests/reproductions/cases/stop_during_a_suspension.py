@@ -1,5 +1,5 @@
-"""A user interrupts a postponed or parked turn during an operator's suspension of 2 s."""
-import asyncio, json, subprocess
+"""A user interrupts a postponed or poisonous turn during an operator's suspension of 2 s."""
+import asyncio, json, subprocess, time
 import runnel
 from cluster import Cluster
 from runnel.turns import Turns
@@ -35,9 +35,9 @@ async def main():
                     return (await client.inspect(name, topic="turns")).groups["default"].paused
 
                 async def is_paused():
-                    return (pause := await paused()).parked or pause.suspended_until_ms
+                    return (pause := await paused()).retry_at_ms > 1000 * (time.time() + 15) or pause.suspended_until_ms
                 await turns.send(name, message)
-                require(await until(is_paused, 30), "The conversation was not paused.")
+                require(await until(is_paused, 90), "The conversation was not paused.")
                 if seconds:
                     await client.suspend(name, seconds, topic="turns")
                 await interrupt(name)

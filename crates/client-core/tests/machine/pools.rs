@@ -63,7 +63,7 @@ fn a_channel_that_has_lost_three_workers_keeps_others_out_until_its_loan_ends_or
             if ending == "release" {
                 stage.machine.release(stage.now, hold);
             } else {
-                stage.now = stage.now + Duration::from_secs(8);
+                stage.now += Duration::from_secs(8);
                 assert!(takes(&mut stage, "next", 4, true), "no second stretch may follow at once");
             }
         }
