@@ -871,7 +871,9 @@ async def test_a_trim_that_moves_the_archived_ids_under_a_worker_fails_no_turn(
     assert await ids(turns) == ["new"] and gate.passed and "NOT_HELD" not in caplog.text
 
 
-async def trim_and_copy(client: runnel.Client, topic: str, turns: Turns, older_than: float) -> None:
+async def trim_and_copy(
+    client: runnel.Client, topic: str, turns: Turns, older_than: float, is_old: bool = False
+) -> None:
     """Copies the records of `c`, as into a cluster that happens to give the channel the same life."""
     assert await turns.trim("c", older_than) > 0
     first, *rest = [json.loads(it.body) async for it in client.replay("c", topic=topic)]
@@ -880,25 +882,25 @@ async def trim_and_copy(client: runnel.Client, topic: str, turns: Turns, older_t
         record.get("state", record)["life"] = life
         if record["type"] in ("end", "ids"):
             del record["life"]
+        if record["type"] == "trim" and is_old:
+            del record["state"]["behind"]
     await add_records(client, topic, *rest, name="copy")
 
 
+@pytest.mark.parametrize("is_old", [False, True])
 async def test_a_copy_of_a_trimmed_conversation_is_not_trimmed_again(
-    client: runnel.Client, topic: str, turns: Turns, spawn: Spawn
+    is_old: bool, client: runnel.Client, topic: str, turns: Turns, spawn: Spawn
 ) -> None:
     spawn(turns.serve(echo))
     await store_turns(client, topic, range(2))
     await asyncio.sleep(1)
-    await store_turns(client, topic, range(2, 6))
+    await store_turns(client, topic, range(2, 16))
     await settle(client, topic)
     kept = (await turns.read("c"))[2]
-    await trim_and_copy(client, topic, turns, time.time() - (kept["created_at"] or 0) / 1000 + 0.5)
-    assert await ids(turns, "copy") == await ids(turns)
+    await trim_and_copy(client, topic, turns, time.time() - (kept["created_at"] or 0) / 1000 + 0.5, is_old)
+    assert await ids(turns, "copy") == await ids(turns, "copy", last=14) == await ids(turns)
 
 
-@pytest.mark.xfail(
-    strict=True, reason="only the trim's record, which names positions, has such a turn's message"
-)
 async def test_a_copy_has_the_turn_that_was_queued_at_a_trim_s_cut(
     client: runnel.Client, topic: str, turns: Turns, spawn: Spawn
 ) -> None:
@@ -914,9 +916,45 @@ async def test_a_copy_has_the_turn_that_was_queued_at_a_trim_s_cut(
     kept = (await turns.read("c"))[1]
     await trim_and_copy(client, topic, turns, time.time() - (kept["ended_at"] or 0) / 1000 + 1.5)
     assert await ids(turns, "copy") == ["b"]
+    assert [it["parent"] for it in await turns.read("copy")] == ["a"]
 
 
-@pytest.mark.xfail(strict=True, reason="readers take the message for new until a worker has looked its id up")
+def asked(id: str) -> dict[str, Any]:
+    return {"type": "message", "id": id, "content": id}
+
+
+def answered(id: str) -> list[dict[str, Any]]:
+    """The records that 34fe1255 wrote for a turn that had been queued."""
+    start = {"type": "start", "id": id, "epoch": 1, "content": id}
+    return [start, {"type": "end", "id": id, "status": "completed", "text": id.upper()}]
+
+
+@pytest.mark.parametrize("title", [None, "Refunds"])
+async def test_a_copy_keeps_the_order_of_carried_and_later_turns_and_goes_on(
+    title: str | None, client: runnel.Client, topic: str, turns: Turns, spawn: Spawn
+) -> None:
+    trim = {"type": "trim", "state": {"life": 0, "seq": 5, "summary": {"title": title}, "turns": []}}
+    records = [asked("d"), *answered("b"), asked("e"), *answered("c"), *answered("d"), trim]
+    await add_records(client, topic, *records, name="ada/c")
+    spawn(turns.serve(names_history))
+    await settle(client, topic, "ada/c")
+    copy = await turns.read("ada/c")
+    assert [(it["content"], it["text"]) for it in copy] == [*zip("bcd", "BCD", strict=True), ("e", "b c d")]
+    assert await ids(turns, "ada/c", before=copy[2]["cursor"], last=1) == ["c"]
+    assert await titles(turns) == [("ada/c", title or "b")]
+    assert await turns.trim("ada/c", 0) == 4
+
+
+@pytest.mark.xfail(strict=True, reason="a skip names a position, and a stopped turn keeps its own")
+@pytest.mark.parametrize("ending", [{"type": "skip", "seq": 9}, {"type": "stop", "id": "d"}])
+async def test_a_trimmed_copy_has_a_turn_that_ended_in_the_queue_as_it_was(
+    ending: dict[str, Any], client: runnel.Client, topic: str, turns: Turns
+) -> None:
+    # A trim has taken eight records.
+    await add_records(client, topic, asked("d"), *answered("b"), ending, *answered("c"))
+    assert [it["id"] for it in await turns.read("c") if it["ended_at"]] == ["b", "c", "d"]
+
+
 async def test_a_posted_message_with_an_archived_id_interrupts_nothing(
     client: runnel.Client, topic: str, turns: Turns, spawn: Spawn
 ) -> None:
@@ -927,3 +965,33 @@ async def test_a_posted_message_with_an_archived_id_interrupts_nothing(
     await add_records(client, topic, {"type": "message", "id": "3", "interrupt": True})
     [new] = [turn for turn in await turns.read("c", last=2) if turn["id"] == "new"]
     assert new["status"] != "interrupted" and not new["stopping"]
+
+
+@pytest.mark.parametrize("is_running", [False, True])
+@pytest.mark.parametrize("id", ["3", "fresh"])
+async def test_a_worker_decides_whether_a_posted_and_stopped_message_interrupts_and_stays(
+    id: str, is_running: bool, client: runnel.Client, topic: str, turns: Turns, spawn: Spawn
+) -> None:
+    async def answer(turn: Turn) -> AsyncIterator[str]:
+        started.set()
+        await may_end.wait()
+        yield await turn.step("reads on", lambda: asyncio.sleep(0, "."))
+
+    started, may_end = asyncio.Event(), asyncio.Event()
+    await store_turns(client, topic, range(600))
+    server = spawn(turns.serve(answer))
+    await settle(client, topic)
+    if not is_running:
+        server.cancel()
+        await asyncio.wait([server])
+    await turns.send("c", "?", id="new")
+    if is_running:
+        await started.wait()
+    await add_records(client, topic, {**asked(id), "interrupt": True}, {"type": "stop", "id": id})
+    if id == "3":
+        may_end.set()
+    if not is_running:
+        spawn(turns.serve(answer))
+    await settle(client, topic)
+    expected = [("new", "completed")] if id == "3" else [("new", "interrupted"), (id, "stopped")]
+    assert [(it["id"], it["status"]) for it in (await turns.read("c"))[600:]] == expected

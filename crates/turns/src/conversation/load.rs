@@ -190,7 +190,10 @@ impl Conversation {
         let mut end = None;
         while end.is_none_or(|end| after < end) {
             let page = self.follow(after, 0, max_bytes).await?;
-            let found = page.messages.iter().filter_map(Checkpoint::find_in).find(|it| it.first() >= first);
+            // A trim that has taken no record may be a copy's, which only a reader from an earlier state can tell.
+            let usable =
+                page.messages.iter().filter(|it| first > 1 || !it.body.starts_with(br#"{"type":"trim","#));
+            let found = usable.filter_map(Checkpoint::find_in).find(|it| it.first() >= first);
             if let Some(checkpoint) = found {
                 self.restore(after.life, checkpoint).await?;
                 let needed = self.transcript.position;
@@ -239,17 +242,16 @@ impl Conversation {
             || self.archives_before(u64::MAX).await?.iter().any(|it| it.ids.contains(id)))
     }
 
-    /// The record that drops a turn, if an earlier one has its id. Readers ignore only a recent id, and not every
-    /// sender can look up the others. An archive of later messages may have the turn's own id.
+    /// Whether an earlier turn has this one's id. Readers ignore only a recent id, and not every sender can look up the
+    /// others. An archive of later messages may have the turn's own id.
+    pub async fn is_duplicate(&self, turn: &Turn) -> Outcome<bool> {
+        let has_it = |it: &Archive| it.before <= turn.seq && it.ids.contains(&turn.id);
+        Ok(!turn.is_checked && turn.attempt == 0 && self.archives_before(u64::MAX).await?.iter().any(has_it))
+    }
+
+    /// The record that drops a turn, if it is a duplicate.
     pub async fn duplicate_record(&self, turn: &Turn) -> Outcome<Option<Object>> {
-        if turn.is_checked
-            || turn.attempt > 0
-            || !self
-                .archives_before(u64::MAX)
-                .await?
-                .iter()
-                .any(|it| it.before <= turn.seq && it.ids.contains(&turn.id))
-        {
+        if !self.is_duplicate(turn).await? {
             return Ok(None);
         }
         let earlier =

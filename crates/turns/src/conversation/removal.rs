@@ -155,7 +155,7 @@ impl Conversation {
         if ids != Hashes::default() {
             ids.keep_latest((self.topic.max_record_bytes().await? / ARCHIVED_ID_BYTES) as u64);
             let record = Object::of_type("ids").with("life", self.transcript.position.life);
-            let record = record.with("before", first).with("ids", ids);
+            let record = record.with("before", first).with("ids", ids).with("defers", true);
             self.append_for_trim(record, 0).await?;
         }
         Ok(())

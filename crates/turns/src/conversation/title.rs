@@ -5,7 +5,7 @@ use runnel_proto::Position;
 
 use super::{Conversation, next_after};
 use crate::json::Fields;
-use crate::transcript::title_in;
+use crate::transcript::{given_title_in, title_in};
 
 /// The oldest message is nearly always the first record.
 const PAGE_BYTES: u32 = 4 << 10;
@@ -15,8 +15,10 @@ impl Conversation {
         if let Some(title) = self.given_title().await? {
             return Ok(Some(title));
         }
-        let kind = if self.transcript.oldest() < self.transcript.first() { "start" } else { "message" };
-        let mut after = Position::new(self.transcript.position.life, self.transcript.first() - 1);
+        let first = self.transcript.first();
+        let lacks_message = self.transcript.oldest() < first || self.transcript.adopted_at() >= first;
+        let kind = if lacks_message { "start" } else { "message" };
+        let mut after = Position::new(self.transcript.position.life, first - 1);
         while after < self.transcript.position {
             let page = self.follow(after, 0, PAGE_BYTES).await?;
             for message in &page.messages {
@@ -38,6 +40,6 @@ impl Conversation {
             return Ok(self.checkpoint_at(trim.seq).await?.and_then(|it| it.summary.title));
         }
         let Some(message) = self.record_at(summary.title_seq).await? else { return Ok(None) };
-        Ok(Fields::of(&String::from_utf8_lossy(&message.body)).get("title"))
+        Ok(given_title_in(&Fields::of(&String::from_utf8_lossy(&message.body))))
     }
 }

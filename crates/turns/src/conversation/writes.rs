@@ -143,7 +143,8 @@ impl Message {
         let record = (Object::of_type("message").with("id", &self.id).with("content", &self.content))
             .with("interrupt", self.when_busy == WhenBusy::Interrupt)
             .with_some("parent", self.parent.as_ref().map(|[parent]| parent))
-            .with_flag("checked", is_checked);
+            .with_flag("checked", is_checked)
+            .with_flag("new", !is_checked && self.is_id_new);
         let headers = self
             .headers
             .iter()

@@ -24,6 +24,8 @@ use crate::watched::{Watched, lock};
 
 /// How long an attempt's `end`, and so the next turn, waits for a cancelled handler to clean up.
 const CLEANUP: Duration = Duration::from_secs(1);
+/// How long an attempt's steps wait for archived ids, which may be in a bucket that fails.
+const LOOK_UP: Duration = Duration::from_secs(2);
 
 /// A handler that the host is running. Dropping this cancels it.
 pub(super) struct Handler<'a> {
@@ -155,7 +157,15 @@ impl Worker<'_> {
 
     /// Stores steps and looks out for a stop, until the attempt has its ending.
     async fn attend(&mut self, draft: &Watched<Draft>) -> Outcome<Ending> {
+        let io = self.loan.io.clone();
         loop {
+            // A look-up that fails is made again after the next news, and before any other turn starts.
+            while self.conversation.transcript.deferred_interrupts().next().is_some()
+                && let Some(Ok(Some(record))) = io.within(LOOK_UP, self.interrupt_record()).await
+            {
+                self.record(record, Append::default()).await?;
+                self.heed_halt(draft);
+            }
             let own = draft.until(|it| {
                 (it.steps.pop_front().map(News::Step))
                     .or_else(|| it.ending.clone().map(News::Ending))

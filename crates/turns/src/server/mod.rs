@@ -2,6 +2,7 @@
 
 mod attempt;
 pub mod draft;
+mod interrupts;
 pub mod metrics;
 pub mod outputs;
 mod pieces;

@@ -6,7 +6,7 @@
 //! The committed position stays just before the message of the oldest unfinished turn. So the pool lends a
 //! conversation exactly while it has work, and the first unread message is always the one being answered.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::future::poll_fn;
 use std::sync::Mutex;
 use std::task::Poll;
@@ -110,6 +110,8 @@ pub(super) struct Worker<'a> {
     pub max_record_bytes: usize,
     /// The outputs that this worker has created or closed, by their epochs, each with its last position.
     pub outputs: BTreeMap<u64, Position>,
+    /// The turns whose interrupt must not act, since an archived turn has their id.
+    pub duplicates: BTreeSet<u64>,
     pub handler: Option<Handler<'a>>,
     /// Whether the handler was another process, and has died.
     pub has_handler_died: bool,
@@ -130,6 +132,7 @@ pub(super) async fn run(server: &Server, loan: Loan) {
         committed: loan.held.committed,
         max_record_bytes: 0,
         outputs: BTreeMap::new(),
+        duplicates: BTreeSet::new(),
         handler: None,
         has_handler_died: false,
         suspicion: None,
@@ -243,6 +246,7 @@ impl Worker<'_> {
         let (topic, name, token) = (&self.server.topic, &self.loan.name, self.token());
         let (mut races, mut foreign_epoch) = (0, 0);
         loop {
+            self.settle_interrupts().await?;
             let transcript = &self.conversation.transcript;
             if transcript.current().is_none_or(|turn| turn.delay(topic.io.moment()) > 0) {
                 return Ok(None);
@@ -263,17 +267,13 @@ impl Worker<'_> {
             }
             let position = self.conversation.transcript.position;
             let Some(turn) = self.conversation.transcript.current().cloned() else { return Ok(None) };
-            let duplicate = self.conversation.duplicate_record(&turn).await;
-            if duplicate.as_ref().is_err_and(|failure| failure.code() == Code::NotHeld) {
-                // A trim may just have moved the archived ids.
-                let first = self.conversation.transcript.first();
-                self.conversation.catch_up().await?;
-                if self.conversation.transcript.first() > first {
+            match self.conversation.duplicate_record(&turn).await {
+                Ok(None) => {}
+                Ok(Some(record)) => return self.record(record, Append::default()).await.map(|()| None),
+                Err(failure) => {
+                    self.pass_trim(failure).await?;
                     continue;
                 }
-            }
-            if let Some(record) = duplicate? {
-                return self.record(record, Append::default()).await.map(|()| None);
             }
             // Workers never commit an unfinished turn's message, so somebody has skipped this one.
             let halt = turn.halt.or((turn.seq <= self.loan.held.committed.seq).then_some(Status::Failed));
@@ -285,6 +285,8 @@ impl Worker<'_> {
                     }
                     self.outputs.insert(token, outputs::create(topic, topic.output(name, token)).await?);
                     let record = Object::of_type("start").with("id", &turn.id).with("epoch", token);
+                    let record =
+                        record.with_flag("defers", self.conversation.transcript.summary.has_archived());
                     match &self.suspicion {
                         Some(suspicion) => suspicion.declare(record).await?,
                         None => record,
@@ -333,7 +335,7 @@ impl Worker<'_> {
     /// its message. If a limit or a quota leaves no room for that, their answers stay on disk until this one is trimmed too.
     async fn record_with_content(&mut self, start: Object, turn: &Turn, conditions: Append) -> Outcome<()> {
         let start = start.with_answer(&[]);
-        let whole = start.clone().with("content", &turn.content);
+        let whole = start.clone().with("content", &turn.content).with("parent", &turn.parent);
         let no_room = [Code::MessageTooLarge, Code::QuotaExceeded, Code::DiskFull];
         let is_stored = whole.bytes() <= self.max_record_bytes
             && unless(&no_room, self.record(whole, conditions.clone()).await)?.is_some();
@@ -452,6 +454,7 @@ impl Worker<'_> {
     /// A stop or a reply that comes after the suspension ends it, and one that comes before refuses it.
     async fn commit_and_suspend(&mut self) -> Outcome<()> {
         for races in 0.. {
+            self.settle_interrupts().await?;
             self.commit().await?;
             let transcript = &self.conversation.transcript;
             let (delay, expected_last) =

@@ -14,6 +14,7 @@ use runnel_proto::wire::Message;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::copies::Adopted;
 use super::turn::{Envelope, Turn};
 use super::{Reason, Status, Transcript};
 use crate::json::{Fields, Object};
@@ -32,6 +33,10 @@ pub struct Hashes(Vec<[u8; 8]>);
 impl Hashes {
     pub fn contains(&self, text: &str) -> bool {
         self.0.contains(&xxh3_64(text.as_bytes()).to_le_bytes())
+    }
+
+    pub(super) fn count(&self) -> u64 {
+        self.0.len() as u64
     }
 
     pub(super) fn push(&mut self, text: &str) {
@@ -75,6 +80,9 @@ pub struct Summary {
     pub last_id: Option<String>,
     /// The time of the latest message. It is 0 in the checkpoints of a6452b6b.
     pub last_time: u64,
+    /// The time of the first message. It is 0 in the checkpoints of format 7 and earlier.
+    #[serde(skip_serializing_if = "is_default")]
+    pub first_time: u64,
     /// The `seq` of the latest message whose sender had checked the conversation's size.
     pub last_checked: u64,
     /// The fencing token of the latest attempt.
@@ -82,6 +90,11 @@ pub struct Summary {
     /// The latest turns' ids, and the `seq` of each checkpoint or `ids` record that archives earlier ones.
     pub ids: Hashes,
     pub archives: Vec<u64>,
+    /// Whether a record has said that unchecked messages are in doubt from there on. Format 7 has none that does.
+    #[serde(skip_serializing_if = "is_default")]
+    pub defers: bool,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub adopted: Option<Adopted>,
     pub stop_keys: Hashes,
     /// Only a `trim` record has this, and only if it takes the record that has renamed the conversation. A copy
     /// anywhere else would keep a user's words beyond their trim.
@@ -91,6 +104,17 @@ pub struct Summary {
     pub title_seq: u64,
     pub checkpoint_seq: u64,
     pub trim: Option<Trim>,
+}
+
+impl Summary {
+    /// Whether some ids are only in archives.
+    pub fn has_archived(&self) -> bool {
+        self.defers || !self.archives.is_empty()
+    }
+}
+
+fn is_default<T: Default + PartialEq>(value: &T) -> bool {
+    *value == T::default()
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -118,6 +142,8 @@ pub(super) struct Named {
     pub seq: u64,
     pub parent: Option<String>,
     pub status: Status,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub halt: Option<Status>,
     pub ended_at: Option<u64>,
     pub error: Option<Reason>,
     size: u64,
@@ -232,7 +258,8 @@ impl Checkpoint {
 
     /// The type is `checkpoint` or `trim`.
     pub fn to_record(&self, kind: &str) -> Object {
-        Object::of_type(kind).with("state", self)
+        let archives = kind == "checkpoint" && self.summary.ids.0.len() >= ARCHIVED_IDS;
+        Object::of_type(kind).with("state", self).with_flag("defers", archives)
     }
 }
 
@@ -281,10 +308,18 @@ impl Transcript {
 
     pub fn checkpoint(&self) -> Option<Checkpoint> {
         let oldest = self.current().map_or(u64::MAX, |turn| turn.seq);
+        (oldest > self.adopted_at()).then_some(())?;
         let named = self.turns.range(oldest..).map(|(&seq, turn)| {
             let (parent, error) = (turn.parent.clone(), turn.error.clone());
-            let named =
-                Named { seq, parent, status: turn.status, ended_at: turn.ended_at, error, size: turn.size };
+            let named = Named {
+                seq,
+                parent,
+                status: turn.status,
+                halt: turn.halt,
+                ended_at: turn.ended_at,
+                error,
+                size: turn.size,
+            };
             (turn.attempt == 0).then_some(named)
         });
         let Position { life, seq } = self.position;
@@ -310,8 +345,17 @@ impl Transcript {
         }
     }
 
-    pub(super) fn apply_trim(&mut self, start: &Checkpoint) {
-        self.trim(start.as_trim(self.position.seq));
+    pub(super) fn apply_trim(&mut self, message: &Message, record: &Fields) {
+        // Without `behind`, a copy shows only by the trimmed turns being older than its own first.
+        let is_own = |start: &Checkpoint| {
+            start.behind.is_some() || !(1..self.summary.first_time).contains(&start.summary.last_time)
+        };
+        if let Some(start) = Checkpoint::find_in(message).filter(is_own) {
+            self.trim(start.as_trim(self.position.seq));
+        } else if super::given_title_in(record).is_some() {
+            // In a copy it stands in for the rename that it has taken.
+            self.summary.title_seq = self.position.seq;
+        }
     }
 
     /// Drops the turns that a trim takes, unless an earlier trim has gone further.

@@ -53,6 +53,10 @@ impl Cuts {
                 self.pending.retain(|cut| cut.through < seq);
             }
         }
+        if transcript.adopted_at() == transcript.position.seq {
+            // The turns that were queued at these have moved.
+            self.pending.clear();
+        }
         let (count, through) = (transcript.forget_finished(), transcript.position.seq);
         let (unfinished, is_old) = (transcript.current().map(|turn| turn.seq), message.time <= self.cutoff);
         self.passed += count;
@@ -65,7 +69,7 @@ impl Cuts {
         // What follows the last of those turns goes too, since it may be an earlier title.
         let is_cut = is_old && (ends_turn || (self.passed > 0 && unfinished.is_none()));
         // A turn that was stopped in the queue has had no `start`.
-        if is_cut && transcript.turns.values().all(|turn| turn.ended_at.is_none()) {
+        if is_cut && transcript.turns.values().all(|turn| turn.ended_at.is_none() && turn.halt.is_none()) {
             self.pending.push_back(Cut { through, turns: self.passed });
         }
         while let Some(cut) = self.pending.pop_front_if(|cut| unfinished.is_none_or(|seq| cut.through < seq))

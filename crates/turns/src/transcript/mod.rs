@@ -9,6 +9,7 @@
 
 mod answer;
 mod checkpoint;
+mod copies;
 mod cuts;
 #[cfg(test)]
 mod tests;
@@ -18,6 +19,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 pub use answer::{Answer, Mark, Part};
+use checkpoint::Named;
 pub use checkpoint::{ARCHIVED_IDS, CHECKPOINT_EVERY, Checkpoint, Hashes, Summary, Trim};
 pub use cuts::Cuts;
 use runnel_proto::Position;
@@ -45,6 +47,8 @@ pub struct Transcript {
     pub output: Option<u64>,
     /// The records up to this one have not been read.
     omitted: u64,
+    /// Whether no checkpoint has made up for those.
+    lacks_summary: bool,
     unfinished: BTreeSet<u64>,
     unfinished_ids: BTreeMap<String, u64>,
     /// The pieces of a large answer, ahead of the record that completes them.
@@ -52,11 +56,19 @@ pub struct Transcript {
     restoring: Option<Checkpoint>,
 }
 
-/// The title that a record gives, if it is a conversation's first message or a `title`.
+/// The title that a record gives, if it is a conversation's first message or a rename.
 pub fn title_in(record: &Fields) -> Option<String> {
     match record.kind() {
-        "title" => record.get("title"),
+        "title" | "trim" => given_title_in(record),
         _ => record.get::<String>("content").map(|text| text.chars().take(TITLE_CHARACTERS).collect()),
+    }
+}
+
+/// The title of a rename, which a `trim` may have taken over.
+pub fn given_title_in(record: &Fields) -> Option<String> {
+    match record.kind() {
+        "trim" => record.get::<Checkpoint>("state")?.summary.title,
+        _ => record.get("title"),
     }
 }
 
@@ -68,7 +80,12 @@ impl Transcript {
 
     /// One that knows nothing of the records up to `position`, so that its summary and its turns' parents are incomplete.
     pub fn after(position: Position) -> Transcript {
-        Transcript { position, omitted: position.seq, ..Transcript::default() }
+        Transcript {
+            position,
+            omitted: position.seq,
+            lacks_summary: position.seq > 0,
+            ..Transcript::default()
+        }
     }
 
     /// The first record that has not been trimmed.
@@ -76,9 +93,9 @@ impl Transcript {
         self.summary.trim.map_or(1, |trim| trim.first)
     }
 
-    /// Changes whenever turns are removed, which no event but a snapshot can show.
-    pub fn removals(&self) -> (u64, u64) {
-        (self.first(), self.summary.duplicates)
+    /// Changes whenever turns are removed or moved, which no event but a snapshot can show.
+    pub fn removals(&self) -> (u64, u64, u64) {
+        (self.first(), self.summary.duplicates, self.adopted_at())
     }
 
     /// No turn whose message was before this record is left.
@@ -155,8 +172,9 @@ impl Transcript {
     fn restore_turn(&mut self, message: &Message, body: &str) -> Option<()> {
         let all = &self.restoring.as_ref()?.turns;
         let named = all[all.binary_search_by_key(&self.position.seq, |turn| turn.seq).ok()?].clone();
-        let turn = Turn::of(message, &Fields::of(body), named.parent)?;
-        self.insert(Turn { status: named.status, ended_at: named.ended_at, error: named.error, ..turn });
+        let turn = Turn::of(message, &Fields::of(body), named.parent.clone())?;
+        let Named { status, halt, ended_at, error, .. } = named;
+        self.insert(Turn { status, halt, ended_at, error, ..turn });
         Some(())
     }
 
@@ -177,10 +195,12 @@ impl Transcript {
         let (time, id) = (message.time, record.get::<String>("id"));
         let named = id.as_ref().and_then(|id| self.unfinished_ids.get(id)).copied();
         let current = named.filter(|seq| self.unfinished.first() == Some(seq));
+        self.summary.defers |= record.is_true("defers") && !message.is_private();
         match record.kind() {
             // Some readers cannot see it, and all must come to the same turns.
             kind if kind != "step" && message.is_private() => {}
             "message" => self.add_turn(message, record, changed)?,
+            "interrupt" => self.interrupt(named?, time, changed),
             "stop" => {
                 if let Some(key) = record.get::<String>("key") {
                     (!self.summary.stop_keys.contains(&key)).then_some(())?;
@@ -205,7 +225,10 @@ impl Transcript {
                 self.pieces.truncate(record.get("index")?);
                 self.pieces.push(Part::all_in(record));
             }
-            "start" => changed.push(self.start(current?, record, time)?),
+            "start" => {
+                let seq = current.or_else(|| self.adopt(message, record))?;
+                changed.push(self.start(seq, record, time)?);
+            }
             "end" if record.get::<u64>("life").is_some_and(|life| life != self.position.life) => {}
             "end" => match current {
                 Some(seq) => changed.push(self.end(seq, record, time)?),
@@ -237,7 +260,7 @@ impl Transcript {
                 self.summary.archives.push(self.position.seq)
             }
             "checkpoint" => self.apply_checkpoint(&Checkpoint::find_in(message)?),
-            "trim" => self.apply_trim(&Checkpoint::find_in(message)?),
+            "trim" => self.apply_trim(message, record),
             _ => {}
         }
         Some(())
@@ -249,22 +272,44 @@ impl Transcript {
         }
         let turn =
             Turn::of(message, record, self.summary.last_id.clone()).filter(|turn| !self.knows(&turn.id))?;
-        if record.is_true("interrupt") {
-            for seq in self.unfinished.clone() {
-                changed.extend(self.halt(seq, Status::Interrupted, message.time));
-            }
+        if turn.interrupts && !self.is_in_doubt(&turn) {
+            self.interrupt(turn.seq, message.time, changed);
         }
+        self.count_turn(&turn);
+        changed.push(turn.seq);
+        self.insert(turn);
+        Some(())
+    }
+
+    fn count_turn(&mut self, turn: &Turn) {
         let summary = &mut self.summary;
         summary.ids.push(&turn.id);
+        if summary.count == 0 {
+            summary.first_time = turn.created_at;
+        }
         (summary.count, summary.size) =
             (summary.count.saturating_add(1), summary.size.saturating_add(turn.size));
         (summary.last_id, summary.last_time) = (Some(turn.id.clone()), turn.created_at);
         if summary.title_seq == 0 {
             summary.title_seq = turn.seq;
         }
-        changed.push(turn.seq);
-        self.insert(turn);
-        Some(())
+    }
+
+    /// Whether only a worker can say that it is no repeat of an archived turn. Until then it neither interrupts nor ends.
+    fn is_in_doubt(&self, turn: &Turn) -> bool {
+        self.summary.defers && !turn.is_checked && turn.attempt == 0
+    }
+
+    /// Stops the unfinished turns before this one.
+    fn interrupt(&mut self, by: u64, time: u64, changed: &mut Vec<u64>) {
+        for seq in Vec::from_iter(self.unfinished.range(..by).copied()) {
+            changed.extend(self.halt(seq, Status::Interrupted, time));
+        }
+    }
+
+    /// The turns whose interrupt has yet to act.
+    pub fn deferred_interrupts(&self) -> impl Iterator<Item = &Turn> {
+        self.unfinished().skip_while(|turn| turn.halt.is_some()).skip(1).filter(|turn| turn.interrupts)
     }
 
     /// Removes a turn whose id an archived one has, as if its message had been ignored. `previous` is the turn before it.
@@ -292,6 +337,8 @@ impl Transcript {
     }
 
     fn start(&mut self, seq: u64, record: &Fields, time: u64) -> Option<u64> {
+        // A stop has come first, and only a doubt has kept the turn from ending.
+        (self.turns[&seq].attempt > 0 || self.turns[&seq].halt.is_none()).then_some(())?;
         self.summary.epoch = record.get("epoch")?;
         self.output = Some(self.summary.epoch);
         let turn = self.record_answer(seq, record);
@@ -302,7 +349,10 @@ impl Transcript {
             }
             turn.is_repeated = turn.content == content;
         }
-        turn.attempt += 1;
+        if let Some(parent) = record.get("parent") {
+            turn.parent = parent;
+        }
+        (turn.attempt, turn.interrupts) = (turn.attempt + 1, false);
         if let Some(failures) = record.get("failures") {
             turn.note_company(failures, record.is_true("shared"));
         }
@@ -356,10 +406,11 @@ impl Transcript {
         Some(seq)
     }
 
-    /// A turn that is not running ends at once. A running one ends when a worker records its answer.
+    /// A turn that is not running ends at once. A running one, or one in doubt, ends when a worker records that.
     fn halt(&mut self, seq: u64, status: Status, time: u64) -> Option<u64> {
+        let is_in_doubt = self.is_in_doubt(&self.turns[&seq]);
         let turn = self.turn_mut(seq);
-        if turn.status == Status::Running {
+        if turn.status == Status::Running || is_in_doubt {
             turn.halt.is_none().then(|| turn.halt = Some(status))?;
         } else {
             turn.error = (status == Status::Failed).then(Reason::skipped);

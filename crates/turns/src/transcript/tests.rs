@@ -86,6 +86,23 @@ fn the_pieces_of_a_worker_that_died_are_dropped() {
     assert_eq!(transcript.turns[&1].answer.parts(), [Part::parse(r#""kept new""#).unwrap()]);
 }
 
+#[test]
+fn an_unchecked_message_interrupts_and_ends_at_once_until_a_record_defers_that() {
+    for defers in [false, true] {
+        let mut transcript = replay([
+            json!({"type": "message", "id": "a", "checked": true, "defers": defers}),
+            json!({"type": "message", "id": "b", "interrupt": true}),
+            json!({"type": "stop", "id": "b"}),
+        ]);
+        let counts = (transcript.unfinished().count(), transcript.deferred_interrupts().count());
+        assert_eq!(counts, if defers { (2, 1) } else { (0, 0) });
+        add(&mut transcript, json!({"type": "interrupt", "id": "b"}));
+        assert_eq!(transcript.turns[&1].status, Status::Interrupted);
+        add(&mut transcript, json!({"type": "start", "id": "b", "epoch": 1}));
+        assert_eq!(transcript.turns[&2].attempt, 0);
+    }
+}
+
 /// Mostly what real writers would store next, and sometimes nonsense.
 fn next_record(transcript: &Transcript, kind: u8, number: u64) -> String {
     let (id, count) = (transcript.current().map(|turn| &turn.id), transcript.summary.count);
@@ -101,6 +118,11 @@ fn next_record(transcript: &Transcript, kind: u8, number: u64) -> String {
         16 if number < 100 => json!({"type": "duplicate", "id": id, "previous": "earlier"}),
         16 => json!({"type": "stop", "id": count.saturating_sub(number % 3).to_string()}),
         17 => json!({"type": "skip", "seq": transcript.position.seq.saturating_sub(number % 4)}),
+        _ if number < 3 => json!({"type": "wake", "defers": true}),
+        _ if number < 30 => json!({"type": "interrupt", "id": count.saturating_sub(1).to_string()}),
+        _ if number < 60 => {
+            json!({"type": "start", "id": format!("carried {count}"), "epoch": 1, "content": "?"})
+        }
         _ => return transcript.checkpoint().map_or("[".into(), |it| it.to_record("checkpoint").finish()),
     };
     record.to_string()

@@ -84,13 +84,15 @@ pub struct Turn {
     pub content: Json,
     /// Whether its first `start` has a copy of the content, so that it can do without its message.
     pub is_repeated: bool,
-    /// Whether its sender has looked its id up among those of all earlier turns.
+    /// Whether its sender has looked its id up among those of all earlier turns, or has just drawn it.
     pub is_checked: bool,
+    /// Whether it is to stop the turns before it. Its start clears this.
+    pub interrupts: bool,
     pub headers: BTreeMap<String, String>,
     /// What its message has added to the conversation's size.
     pub size: u64,
     pub status: Status,
-    /// The status that a running turn is to end with, once it has been stopped or skipped.
+    /// The status that a running turn, or one in doubt, is to end with, once it has been stopped or skipped.
     pub halt: Option<Status>,
     pub answer: Answer,
     /// How much of the answer is in the conversation's own records. The rest is only in an output.
@@ -146,8 +148,15 @@ impl Turn {
             size: size_of_message(&content, message.body.len() + header_bytes),
             created_at: message.time,
         };
-        let is_checked = record.is_true("checked");
-        Some(Turn { content, is_checked, headers: headers.collect(), ..Turn::without_content(envelope) })
+        let is_checked = record.is_true("checked") || record.is_true("new");
+        let interrupts = record.is_true("interrupt");
+        Some(Turn {
+            content,
+            is_checked,
+            interrupts,
+            headers: headers.collect(),
+            ..Turn::without_content(envelope)
+        })
     }
 
     pub(super) fn envelope(&self) -> Envelope {
@@ -164,6 +173,7 @@ impl Turn {
             content: Json::null(),
             is_repeated: false,
             is_checked: false,
+            interrupts: false,
             headers: BTreeMap::new(),
             status: Status::Queued,
             halt: None,
