@@ -275,7 +275,7 @@ impl Node {
             }
             let is_ready =
                 self.witnessing.is_established() && self.followed.version == self.view.cluster.version;
-            if is_ready && self.view.clock.is_set() && self.distrust.is_none() {
+            if is_ready && self.view.clock.is_set() && self.distrust.is_none() && self.is_stamped() {
                 self.begin_serving();
             }
         }

@@ -113,11 +113,8 @@ impl World {
         }
         broker.set_stamp(if is_stamped { NEW } else { OLD });
         let must_stamp = broker.cluster().stamp() == NEW && !is_stamped;
-        if is_active && !is_stamped && broker.serves() && broker.status().newest_format == OLD {
-            assert!(
-                self.cluster.member(id).is_none(),
-                "node {id} serves with the old release in the new format"
-            );
+        if is_active && !is_stamped && broker.serves() {
+            assert!(self.cluster.member(id).is_none(), "node {id} serves the new format without its stamp");
         }
         if must_stamp {
             let pause =
