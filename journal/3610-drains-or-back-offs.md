@@ -49,6 +49,7 @@ A cell has the median and the worst of the seeds' longest waits in seconds. The 
 - **A new stretch after each death of a separate handler** was written and dropped. Responses that merely break off could then keep new turns out for long.
 
 With this the case passed four times of four with its old limits, after 15, 21, 35 and 41 s. That is still slower than with drains, probably since a poison message that was borrowed a moment earlier still kills the job.
+The simulator's test of that scene passes without isolation too, in its three seeds. Only the client's own test catches that mutant.
 
 ## The review
 
