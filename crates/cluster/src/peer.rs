@@ -223,7 +223,7 @@ pub struct Heartbeat {
     /// What the sender votes with while its wall clock is in quarantine.
     #[prost(message, optional, tag = "41")]
     pub reckoning: Option<Reckoning>,
-    /// What the sender has last heard of the cluster's wall clocks, while any is outside its node's bounds.
+    /// What the sender has last heard of the cluster's wall clocks, while any is outside its node's bounds or the receiver asks.
     #[prost(message, repeated, tag = "42")]
     pub wall_errors: Vec<WallError>,
     /// When the cluster last started after a reboot of all its machines, or 0.
@@ -232,6 +232,12 @@ pub struct Heartbeat {
     /// The time to which the cluster has last followed a lasting leap ahead, or 0.
     #[prost(uint64, tag = "44")]
     pub leapt_to: u64,
+    /// The sender has not lately heard most members' clocks, and asks for the receiver's `wall_errors`.
+    #[prost(bool, tag = "45")]
+    pub asks_for_wall_errors: bool,
+    /// The sender has no bounds, and no monotonic clock that it knows of has kept time since it last had any.
+    #[prost(bool, tag = "46")]
+    pub has_rebooted: bool,
     /// The sender's disk, once it has begun a run.
     #[prost(message, required, tag = "5")]
     pub mark: Mark,

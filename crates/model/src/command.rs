@@ -110,6 +110,11 @@ pub enum Command<'a> {
     TimesOfDay(TopicId),
     /// The log follows clocks that have leapt ahead to this time. No time has passed, so every span keeps what is left of it.
     LeapTo(u64),
+    /// Every machine has rebooted, and the clocks now show the time `to`. Nothing has measured the gap, so it ends no lifetime.
+    Gap {
+        to: u64,
+        powered_on_at: u64,
+    },
     /// Every leap ahead from this time on was false.
     NoLeapSince(u64),
     /// Takes every suspension so far for one until a time, unless the shard marks those already. It comes first in a new
@@ -213,6 +218,7 @@ mod tag {
     pub const LEAP_TO: u8 = 65;
     pub const NO_LEAP_SINCE: u8 = 66;
     pub const MARK_TIMES_OF_DAY: u8 = 67;
+    pub const GAP: u8 = 29;
     pub const DISK_FULL: u8 = 30;
     pub const RELEASE: u8 = 40;
     /// Precedes the tag of a call whose `Origin::previous` is not 0, so that other calls pay nothing for it.
@@ -453,6 +459,11 @@ impl<'a> Command<'a> {
                 out.push(tag::LEAP_TO);
                 out.number(time);
             }
+            Command::Gap { to, powered_on_at } => {
+                out.push(tag::GAP);
+                out.number(to);
+                out.number(powered_on_at);
+            }
             Command::NoLeapSince(time) => {
                 out.push(tag::NO_LEAP_SINCE);
                 out.number(time);
@@ -608,6 +619,7 @@ impl<'a> Command<'a> {
             tag::DATED_EARLY => return Ok(Command::DatedEarly(reader.number()?, reader.number()?)),
             tag::DATED_IN_LEAP => return Ok(Command::DatedInLeap(reader.number()?, reader.number()?)),
             tag::LEAP_TO => return Ok(Command::LeapTo(reader.number()?)),
+            tag::GAP => return Ok(Command::Gap { to: reader.number()?, powered_on_at: reader.number()? }),
             tag::NO_LEAP_SINCE => return Ok(Command::NoLeapSince(reader.number()?)),
             tag::MARK_TIMES_OF_DAY => return Ok(Command::MarkTimesOfDay),
             tag::CLOCKS_AGREE => return Ok(Command::ClocksAgree),
@@ -928,6 +940,7 @@ mod tests {
                 Command::ClocksAgree,
                 Command::LeapTo(a),
                 Command::NoLeapSince(a),
+                Command::Gap { to: a, powered_on_at: b },
                 Command::MarkTimesOfDay,
                 Command::Lead(Lead { millis: a, shrinks_from: b }),
                 Command::TimesOfDay(TopicId(a as u32)),

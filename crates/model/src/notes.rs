@@ -130,9 +130,10 @@ pub struct WallError {
     /// Negative if the clock is behind.
     #[prost(sint64, tag = "3")]
     pub millis: i64,
-    /// Whether the clock went back while its node heard no other, and has yet to be outvoted by half of the members.
-    #[prost(bool, tag = "4")]
-    pub was_set_unseen: bool,
+    // Format 7 used tag 4, which is skipped.
+    /// How long ago the clock last had that error, unless it is no longer heard.
+    #[prost(uint32, optional, tag = "5")]
+    pub age_millis: Option<u32>,
 }
 
 /// This node's replica of a shard.

@@ -103,6 +103,9 @@ pub struct Summary {
     /// Whether every time of day in the shard is marked as one. Format 6 marked none.
     #[prost(bool, tag = "265")]
     pub marks_times_of_day: bool,
+    /// The cluster's last start after a reboot of all its machines whose gap has been logged, or 0.
+    #[prost(uint64, tag = "342")]
+    pub powered_on_at: u64,
     /// A replica's disk is nearly full, so calls that would create a record are refused.
     #[prost(bool, tag = "30")]
     pub disk_full: bool,
@@ -421,6 +424,17 @@ impl Summary {
         }
     }
 
+    /// Skips a gap that ends at `time`. Messages keep their dates, but their history counts from as much later.
+    pub fn skip_to(&mut self, time: LogTime) {
+        let Some(width) = time.checked_sub(self.time).filter(|&width| width != 0) else { return };
+        for earlier in std::mem::take(&mut self.doubts) {
+            let [until, width] = [earlier.until, earlier.width].map(|it| it.saturating_add(width));
+            self.note_doubt(Doubt { until, width });
+        }
+        self.note_doubt(Doubt { until: time, width });
+        self.time = time;
+    }
+
     /// The latest that the true time can have been while the log's time was at most `time`.
     pub fn latest_for(&self, time: LogTime) -> LogTime {
         self.doubts.iter().map(|doubt| time.saturating_add(doubt.width).min(doubt.until)).fold(time, u64::max)
@@ -509,5 +523,14 @@ mod tests {
         record.settle(&summary.topics[0], summary.time, |_| true);
         assert!(record.retains(record.position(1)));
         assert_eq!(summary.fate(TopicId(1), sent, sent, false), Fate::Ask);
+    }
+
+    #[test]
+    fn a_message_s_history_counts_from_after_every_gap_that_it_has_lived_through() {
+        let mut summary = Summary { time: 1_000, ..Summary::default() };
+        summary.skip_to(5_000);
+        summary.time = 6_000;
+        summary.skip_to(9_000);
+        assert_eq!([900, 5_500, 9_500].map(|date| summary.latest_for(date)), [7_900, 8_500, 9_500]);
     }
 }

@@ -27,6 +27,8 @@ pub struct Run {
     round_trips: Vec<(Span, Micros)>,
     /// The same for [`Header::unmeasured_us`].
     unmeasured: Vec<(Span, Micros)>,
+    /// The same for [`Header::is_powered_off`].
+    gaps: Vec<(Span, Micros)>,
     pub patience: Micros,
     /// Until when progress is required, if it is.
     pub end: Option<Micros>,
@@ -128,6 +130,7 @@ impl Run {
             leaps_ahead: leaps(|header| header.leap_ahead_us),
             round_trips: leaps(|header| header.round_trip_us),
             unmeasured: leaps(|header| header.unmeasured_us),
+            gaps: leaps(|header| header.is_powered_off.then_some(0)),
             patience: largest(|header| header.patience_us),
             end: ends.into_iter().min(),
             first_fault: first(|_| true),
@@ -158,9 +161,18 @@ impl Run {
         largest_in(&self.round_trips, span) + largest_in(&self.unmeasured, span)
     }
 
-    /// By how much the nodes may doubt the time of a message that is sent in this span.
-    pub fn doubt(&self, span: Span) -> Micros {
-        largest_in(&self.round_trips, span) + largest_in(&self.leaps_ahead, span)
+    /// From when a lifetime that began at `from` and has not ended by `until` runs at the latest. A gap lasts until the shard serves.
+    pub fn lifetime_start(&self, from: Micros, until: Micros) -> Micros {
+        let gaps = self.gaps.iter().filter(|(gap, _)| gap.start <= until);
+        gaps.flat_map(|&(gap, _)| self.unhealed(Span::at(gap.start))).map(|it| it.end).fold(from, Micros::max)
+    }
+
+    /// By how much the nodes may doubt the time of a message that is sent in one span, and read in another.
+    /// A leap that counts again also covers the break since it last did.
+    pub fn doubt(&self, sent: Span, read: Span) -> Micros {
+        let leap = |span| largest_in(&self.leaps_ahead, span);
+        let continued = leap(Span::new(0, sent.end)).min(leap(Span::new(sent.start, read.end.max(sent.end))));
+        largest_in(&self.round_trips, sent) + leap(sent).max(continued)
     }
 
     pub fn settings(&self, topic: &str) -> Option<&Settings> {

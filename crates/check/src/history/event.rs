@@ -100,7 +100,10 @@ pub struct Header {
     /// How much of a lone node's pause or restart nothing could measure, since its clock had leapt. A span that begins meanwhile may end so much later.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub unmeasured_us: Option<u64>,
-    /// From when those four hold, until the next header that has this field. Without it they excuse nothing.
+    /// Whether no node serves and a machine has lost its power. Nothing may have measured that gap, so lifetimes do not run in it.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_powered_off: bool,
+    /// From when those five hold, until the next header that has this field. Without it they excuse nothing.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub leap_at: Option<Time>,
 }
@@ -117,6 +120,7 @@ impl Header {
             leap_ahead_us: None,
             round_trip_us: None,
             unmeasured_us: None,
+            is_powered_off: false,
             leap_at: None,
         }
     }

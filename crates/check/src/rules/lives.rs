@@ -124,7 +124,7 @@ fn check_reclaimed(channel: &Channel<'_>, tally: &mut Tally) {
         latest = if this.0.end > latest.0.end { *this } else { latest };
         let lull =
             Span::new(latest.0.end + 1, activity.get(place + 1).map_or(FOREVER, |(next, _)| next.start));
-        let mut due = lull.start + idle;
+        let mut due = channel.run.lifetime_start(lull.start, lull.end) + idle;
         while let Some(until) = suspended.by(due + RECLAIM_WITHIN).filter(|until| until.value > due) {
             due = until.value;
         }

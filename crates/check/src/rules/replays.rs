@@ -78,7 +78,7 @@ fn check_page(
         }
         ReadStart::SinceMs(since) => (
             channel.log.entry(first).is_some_and(|entry| {
-                entry.span.end + tolerance < millis(since) - channel.run.doubt(entry.span)
+                entry.span.end + tolerance < millis(since) - channel.run.doubt(entry.span, step.span)
             }),
             channel.log.entry(left_out).is_some_and(|entry| entry.span.start - tolerance >= millis(since)),
             true,
@@ -124,7 +124,8 @@ fn check_held(channel: &Channel<'_>, step: &Step<'_>, position: Position, tally:
     let overdue_since = step.span.start - RECLAIM_WITHIN;
     let has_read =
         |group: &Group| group.committed.before(overdue_since).is_some_and(|mark| mark.value >= position);
-    if entry.span.end + history + history / 4 + 2 * channel.run.cluster_tolerance < overdue_since
+    let from = channel.run.lifetime_start(entry.span.end, step.span.end);
+    if from.saturating_add(history + history / 4 + 2 * channel.run.cluster_tolerance) < overdue_since
         && channel.settings.groups_fixed()
         && channel.groups.iter().all(has_read)
     {

@@ -24,6 +24,7 @@ use std::time::Duration;
 
 use drift_line::DriftLine;
 pub use reading::{Reading, drift};
+use runnel_model::channel::Lead;
 use runnel_model::config::Boot;
 use runnel_model::ids::LogTime;
 use runnel_model::notes::SavedClock;
@@ -149,12 +150,10 @@ pub struct Clock {
     pub walls: Walls,
     /// Since when the vote has waited for more clocks. See [`Clock::count_walls`].
     awaits_walls_since: Option<Instant>,
-    /// Whether the bounds are a peer's, and the wall clock has yet to be measured against them.
-    has_no_past: bool,
-    /// Whether the last saved bounds are from another boot.
-    has_rebooted: bool,
+    /// Whether this node has no bounds, and its own or a peer's last ones are from another boot.
+    pub has_rebooted: bool,
     /// When the cluster last had to take the time from wall clocks alone, because all its machines had rebooted, or 0. It only
-    /// rises. Clones of stopped machines begin in just that way.
+    /// rises. Clones of stopped machines begin in just that way. No monotonic clock has measured the gap before it.
     pub powered_on_at: LogTime,
     /// The time to which the cluster has last followed a lasting leap ahead, or 0. No span has got shorter in that jump.
     pub leapt_to: LogTime,
@@ -301,18 +300,9 @@ impl Clock {
         let moment = |at: Micros| Instant::from_micros(at.max(0) as u64);
         let now = moment(self.own.at);
         let unchecked_from = (!self.is_confirmed(now)).then(|| moment(bounds.updated_at));
-        let (step, jumped_at) = self.last_jump;
-        let is_set_unseen = std::mem::take(&mut self.has_no_past)
-            || unchecked_from.is_some() && step < 0 && jumped_at > bounds.updated_at;
-        self.walls.measure(
-            me,
-            self.wall_error(bounds),
-            self.earliest(now),
-            unchecked_from,
-            is_set_unseen,
-            now,
-        );
-        let is_undecided = self.walls.count(me, witnesses == 0, members, now);
+        self.walls.measure(me, self.wall_error(bounds), self.earliest(now), unchecked_from, now);
+        // The members that a node without witnesses knows of may never have started.
+        self.walls.count(if witnesses == 0 { 1 } else { members }, now);
         if self.walls.ahead != 0 {
             let (time, least) = (self.confirmed(now), self.walls.ahead);
             let most = least + (self.latest(now) - self.earliest(now));
@@ -320,8 +310,8 @@ impl Clock {
                 Some(continued(self.leap_ahead, LeapAhead { from: time, until: time, least, most }));
         }
         // With fewer peers than half of its witnesses, a node could confirm no write anyway.
-        let hears_too_few = unchecked_from.is_some() && 2 * self.walls.heard(now) <= witnesses + 1;
-        let waits = is_undecided && unchecked_from.is_some() && hears_peer && !hears_too_few;
+        let hears_too_few = unchecked_from.is_some() && 2 * self.walls.heard <= witnesses + 1;
+        let waits = self.walls.is_undecided && unchecked_from.is_some() && hears_peer && !hears_too_few;
         self.awaits_walls_since = waits.then(|| self.awaits_walls_since.unwrap_or(now));
         hears_too_few || self.awaits_walls_since.is_some_and(|since| now < since + ROLL_CALL)
     }
@@ -335,6 +325,12 @@ impl Clock {
     #[inline]
     pub fn possible_lag(&self, time: LogTime, now: Instant) -> u64 {
         if self.walls.ahead == 0 { 0 } else { (self.latest(now) + self.walls.ahead).saturating_sub(time) }
+    }
+
+    /// The same for a message that is dated now. Clocks that are not heard may be ahead by any amount.
+    #[inline]
+    pub fn lag_of_dates(&self, time: LogTime, now: Instant) -> u64 {
+        if self.walls.has_majority() { self.possible_lag(time, now) } else { Lead::UNKNOWN }
     }
 
     /// Since when [`Clock::possible_lag`] may have applied. Clocks that have been set right can show their old time again for a while.
@@ -497,10 +493,9 @@ impl Clock {
     /// Sets a starting node's clock from the bounds that a running peer had at some moment between `since` and now.
     pub fn start_from(&mut self, earliest: LogTime, latest: LogTime, since: Instant) {
         if !self.is_set {
-            let (before, has_no_past) = (self.bounds.take(), self.has_no_past);
+            let before = self.bounds.take();
             let own = before.filter(|_| self.can_reckon()).map(|_| self.reckoning);
             self.start_provisionally_from(earliest, latest, since);
-            self.has_no_past = has_no_past || before.is_none();
             self.note_step(before);
             // A reckoning that only copies the peer's bounds would give a peer that drifts a second vote.
             let theirs = self.reckoning;
@@ -509,13 +504,36 @@ impl Clock {
         }
     }
 
+    /// Takes a peer's records of the cluster's last power-on and of its last leap since. Says whether they were news.
+    pub fn hear_records(&mut self, powered_on_at: LogTime, leapt_to: LogTime) -> bool {
+        let is_news = (powered_on_at, leapt_to) > (self.powered_on_at, self.leapt_to);
+        if is_news {
+            (self.powered_on_at, self.leapt_to) = (powered_on_at, leapt_to);
+        }
+        is_news
+    }
+
+    /// Whether bounds that end at `latest` have yet to follow the cluster's last leap.
+    pub fn is_before_leap(&self, latest: LogTime) -> bool {
+        latest != 0 && latest.saturating_add(NEAR as u64 / 1_000) < self.leapt_to
+    }
+
+    /// Follows that leap, by taking the bounds that a peer had at some moment between `since` and now.
+    pub fn follow_peer(&mut self, earliest: LogTime, latest: LogTime, since: Instant) {
+        let before = self.bounds;
+        self.reckoning = Interval::between(earliest, latest, micros(since), self.own.at);
+        self.set_bounds(self.reckoning);
+        self.own.trust = Trust::Wrong;
+        self.note_step(before);
+    }
+
     /// Like [`Clock::start_from`], for bounds that may be very wide. They are taken only if there are no others.
     pub fn start_provisionally_from(&mut self, earliest: LogTime, latest: LogTime, since: Instant) {
         let (updated_at, wall_offset) = (self.own.at, self.wall_offset());
         let interval = Interval::between(earliest, latest, micros(since), updated_at);
         if self.bounds.is_none() {
             self.bounds = Some(Bounds { interval, updated_at, wall_offset, is_backed: false });
-            (self.reckoning, self.has_no_past) = (interval, true);
+            (self.reckoning, self.has_rebooted) = (interval, false);
         }
     }
 
@@ -594,17 +612,9 @@ impl Clock {
         // A vote outside the bounds counts in two cases only. Either most clocks are outside and have served their
         // quarantine, or the clock has never jumped, so that this node's monotonic clock may be at fault.
         let outside = || voters.iter().filter(|it| !fits(it));
-        let has_served = |it: &Reading| it.trust == Trust::Wrong;
-        // A node that has already followed the leap trusts its clock again, which is still one of those that show it.
-        let has_followed = |it: &Reading| {
-            is_sound(it)
-                && outside().any(|other| has_served(other) && other.interval.agrees_with(it.interval))
-        };
-        let dissenters = outside().filter(|it| has_served(it) || has_followed(it)).count();
+        let dissenters = outside().filter(|it| it.trust == Trust::Wrong).count();
         // During a cut, a minority of the members' clocks can be most of those that are heard.
-        let is_of_most_members =
-            outside().filter(|it| has_followed(it)).count() >= self.walls.short_of_majority;
-        self.follows_leap = self.has_bounds() && 2 * dissenters > heard && is_of_most_members;
+        self.follows_leap = self.has_bounds() && 2 * dissenters > heard && self.walls.have_most_leapt;
         if self.has_bounds() && !self.follows_leap {
             voters.retain(|reading| reading.trust == Trust::Right || is_sound(reading) || fits(reading));
         }
@@ -817,8 +827,8 @@ impl Clock {
     }
 
     fn set_bounds(&mut self, interval: Interval) {
-        if self.bounds.is_none() && self.has_rebooted {
-            self.powered_on_at = self.wall().max(self.powered_on_at.saturating_add(1));
+        if std::mem::take(&mut self.has_rebooted) {
+            (self.powered_on_at, self.leapt_to) = (self.wall().max(self.powered_on_at.saturating_add(1)), 0);
         }
         let (updated_at, wall_offset) = (self.own.at, self.wall_offset());
         self.bounds = Some(Bounds { interval, updated_at, wall_offset, is_backed: false });

@@ -1,112 +1,120 @@
 //! By how much each of the cluster's wall clocks is outside its node's bounds.
 //!
 //! Clocks that have leapt together may have been set right, so callers' times must hold by them too. One rule says when:
-//! **a leap counts while more clocks were last heard to show it than are now heard not to.** So silence never ends a leap,
-//! and a clock that comes back does.
+//! **a time of day has come only when most members' clocks have reached it.** A clock that is not heard may show any time.
 //!
-//! A clock that went back while its node heard no other may have been set together with those of all nodes that are still absent.
-//! So it counts by itself until half of the members are heard not to show its leap.
-//!
-//! Not every node hears every other. While any clock is out, heartbeats therefore pass on all that their senders know, and
-//! the newest version of each node's word wins. That is saved with the bounds, so a restart forgets nothing.
+//! Not every node hears every other, so heartbeats pass on what their senders know, and the newest version of each node's word
+//! wins. They do so while any clock is out, and to a peer that asks because it hears too few clocks by itself.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use runnel_model::config::HEARTBEAT;
+use runnel_model::channel::Lead;
+use runnel_model::config::TICK;
 use runnel_model::ids::LogTime;
 use runnel_model::notes::WallError;
 use runnel_model::time::Instant;
 use runnel_proto::NodeId;
 
+use super::ROLL_CALL;
 use super::reading::NEAR;
 
 /// A clock counts as heard for this long. That covers two hops of slow heartbeats over slow links.
 const HEARD_FOR: Duration = Duration::from_secs(5);
+/// A node asks its peers for their tables unless most clocks have been heard this recently.
+const FRESH_FOR: Duration = Duration::from_millis(1_500);
 
 #[derive(Clone, Copy, Debug, Default)]
 struct Wall {
     version: u64,
     /// Negative if the clock is behind, and 0 if it is no further out than right clocks are.
     millis: i64,
-    /// See [`WallError::was_set_unseen`].
-    was_set_unseen: bool,
+    /// The clock had that error at this moment or later.
     heard_at: Option<Instant>,
+    /// When this node learnt that the clock had gone out, or come back.
+    changed_at: Instant,
+    /// Whether its node's last heartbeat asked for this node's table.
+    asks: bool,
 }
 
 /// See the module.
 #[derive(Debug, Default)]
 pub struct Walls {
     all: BTreeMap<NodeId, Wall>,
-    /// What was heard before this moment is from before a pause or a cut.
+    /// What was heard before this moment is from before a pause or a cut, or before another clock went out.
     deaf_from: Instant,
-    next_version_at: Instant,
     /// Until then some node may believe that a clock is out.
     tells_until: Instant,
+    /// Until then the last count stands, unless a clock changes.
+    counted_until: Instant,
     /// Whether a clock has gone out or come back since the last save.
     pub has_unsaved_change: bool,
-    /// By how many milliseconds most wall clocks are behind the earliest bounds.
+    /// Whether most members' clocks have been heard within [`FRESH_FOR`].
+    pub is_fresh: bool,
+    /// By how many milliseconds the slowest clock of the fastest majority is behind its earliest bound.
     pub(super) behind: u64,
-    /// By how many they are ahead of the latest bounds.
+    /// By how many the fastest clock of the slowest majority is ahead of its latest bound. It is 0 without a majority.
     pub(super) ahead: u64,
     /// What that last was, when it was not 0.
     pub(super) last_ahead: u64,
-    /// How many more clocks would have to be out in one direction, for those to be most of the members'.
-    pub(super) short_of_majority: usize,
-    /// Whether no clock is out, or most members' are heard to be within their bounds.
+    /// Whether most members' clocks were last heard to be out in one direction.
+    pub(super) have_most_leapt: bool,
+    /// Whether most members' clocks are heard to be within their bounds.
     pub(super) are_within: bool,
+    /// Whether the clocks that are not heard could change the count.
+    pub(super) is_undecided: bool,
+    /// How many clocks are heard, with this node's own.
+    pub(super) heard: usize,
 }
 
 impl Walls {
     pub(super) fn restore(saved: &[WallError]) -> Walls {
         let wall = |it: &WallError| {
-            (
-                NodeId(it.node),
-                Wall {
-                    version: it.version,
-                    millis: it.millis,
-                    was_set_unseen: it.was_set_unseen,
-                    heard_at: None,
-                },
-            )
+            (NodeId(it.node), Wall { version: it.version, millis: it.millis, ..Wall::default() })
         };
         Walls { all: saved.iter().map(wall).collect(), ..Walls::default() }
     }
 
+    /// What a restart needs, which is the clocks that have ever been out.
     pub(super) fn errors(&self) -> Vec<WallError> {
-        let told = self.all.iter().filter(|(_, it)| it.version != 0);
-        told.map(|(node, it)| WallError {
-            node: node.0,
-            version: it.version,
-            millis: it.millis,
-            was_set_unseen: it.was_set_unseen,
-        })
-        .collect()
+        let known = self.all.iter().filter(|(_, it)| it.version != 0);
+        known.map(|(node, it)| it.word(*node, None)).collect()
     }
 
-    /// What a heartbeat passes on. That is nothing while all clocks are right.
-    pub fn to_tell(&self, now: Instant) -> Vec<WallError> {
-        if now < self.tells_until { self.errors() } else { Vec::new() }
+    /// What a heartbeat to a peer passes on. That is nothing while all clocks are right and the peer hears most of them.
+    pub fn to_tell(&self, peer: NodeId, now: Instant) -> Vec<WallError> {
+        if now >= self.tells_until && !self.all.get(&peer).is_some_and(|it| it.asks) {
+            return Vec::new();
+        }
+        let age = |it: &Wall| it.heard_at.filter(|_| self.is_heard(it, now)).map(|at| now.since(at));
+        self.all.iter().map(|(node, it)| it.word(*node, age(it))).collect()
     }
 
-    /// Takes what a peer has told at some moment between `since` and `now`.
-    pub fn hear(&mut self, from: NodeId, errors: &[WallError], since: Instant, now: Instant) {
-        let sender = self.all.entry(from).or_default();
-        sender.heard_at = sender.heard_at.max(Some(since));
-        for &WallError { node, version, millis, was_set_unseen } in errors {
+    /// Takes what a peer has told at some moment between `since` and `now`. One that tells nothing has a right clock.
+    pub fn hear(&mut self, from: NodeId, errors: &[WallError], asks: bool, since: Instant, now: Instant) {
+        self.all.entry(from).or_default().asks = asks;
+        if errors.is_empty() {
+            self.update(from, 0, 0, Some(since), now);
+        }
+        for &WallError { node, version, millis, age_millis } in errors {
             if millis != 0 {
                 self.tells_until = now + HEARD_FOR;
             }
-            self.update(NodeId(node), Wall { version, millis, was_set_unseen, heard_at: Some(since) });
+            let at = age_millis.and_then(|age| since.to_micros().checked_sub(u64::from(age) * 1_000));
+            self.update(NodeId(node), version, millis, at.map(Instant::from_micros), now);
         }
     }
 
-    fn update(&mut self, node: NodeId, new: Wall) {
+    fn update(&mut self, node: NodeId, version: u64, millis: i64, heard_at: Option<Instant>, now: Instant) {
         let known = self.all.entry(node).or_default();
-        if new.version > known.version {
-            self.has_unsaved_change |=
-                new.millis.signum() != known.millis.signum() || new.was_set_unseen != known.was_set_unseen;
-            *known = Wall { heard_at: known.heard_at.max(new.heard_at), ..new };
+        if millis == known.millis {
+            (known.version, known.heard_at) = (known.version.max(version), known.heard_at.max(heard_at));
+        } else if version > known.version {
+            if millis.signum() != known.millis.signum() {
+                (known.changed_at, self.has_unsaved_change) = (now, true);
+            }
+            (known.version, known.millis, known.heard_at) = (version, millis, known.heard_at.max(heard_at));
+            self.counted_until = now;
         }
     }
 
@@ -123,76 +131,67 @@ impl Walls {
         millis: i64,
         earliest: LogTime,
         unchecked_from: Option<Instant>,
-        is_set_unseen: bool,
         now: Instant,
     ) {
-        self.deaf_from = unchecked_from.unwrap_or(self.deaf_from);
-        let known = self.all.entry(me).or_default();
-        known.heard_at = Some(now);
+        if let Some(from) = unchecked_from {
+            (self.deaf_from, self.counted_until) = (self.deaf_from.max(from), now);
+        }
+        let known = *self.all.entry(me).or_default();
         let millis = if millis.abs() > NEAR / 1_000 { millis } else { 0 };
         let is_blurred =
             unchecked_from.is_some() && (known.millis.min(0)..=known.millis.max(0)).contains(&millis);
         let millis = if is_blurred { known.millis } else { millis };
-        let was_set_unseen = millis < 0 && (known.was_set_unseen || is_set_unseen && known.millis >= 0);
-        // A version that rises also tells distant nodes that this one is running.
-        if millis != known.millis || (self.next_version_at..self.tells_until).contains(&now) {
-            let version = earliest.max(known.version.saturating_add(1));
-            self.next_version_at = now + HEARTBEAT;
-            self.update(me, Wall { version, millis, was_set_unseen, heard_at: Some(now) });
-        }
+        let version = if millis == known.millis { 0 } else { earliest.max(known.version.saturating_add(1)) };
+        self.update(me, version, millis, Some(now), now);
     }
 
     fn is_heard(&self, wall: &Wall, now: Instant) -> bool {
         wall.heard_at.is_some_and(|at| at >= self.deaf_from && now < at + HEARD_FOR)
     }
 
-    /// How many clocks are heard now, with this node's own.
-    pub(super) fn heard(&self, now: Instant) -> usize {
-        self.all.values().filter(|it| self.is_heard(it, now)).count()
-    }
+    /// Applies the module's rule to the clocks of so many `members`.
+    pub(super) fn count(&mut self, members: usize, now: Instant) {
+        if now < self.counted_until && self.are_within {
+            return;
+        }
+        self.counted_until = now + TICK;
+        let most = members / 2 + 1;
+        let out = || self.all.values().filter(|it| it.millis != 0);
+        self.have_most_leapt =
+            [-1, 1].iter().any(|&to| out().filter(|it| it.millis.signum() == to).count() >= most);
+        if out().next().is_some() {
+            self.tells_until = now + HEARD_FOR;
+        }
+        // The others may have been set at the same time, so what they said before no longer stands once they could have answered.
+        let gone_out_at = out().map(|it| it.changed_at).filter(|&at| now >= at + ROLL_CALL).max();
+        self.deaf_from = self.deaf_from.max(gone_out_at.unwrap_or_default());
 
-    /// Applies the module's rule. It takes two clocks, unless the node `is_alone`.
-    /// Says whether some clocks show a leap that would count if the unheard `members` showed it too.
-    pub(super) fn count(&mut self, me: NodeId, is_alone: bool, members: usize, now: Instant) -> bool {
-        (self.behind, self.ahead, self.are_within) = (0, 0, true);
-        let out = |side: i64| self.all.values().filter(|it| it.millis.signum() == side).count();
-        let most_out = out(-1).max(out(1));
-        self.short_of_majority = (members / 2 + 1).saturating_sub(most_out);
-        if most_out == 0 {
-            return false;
-        }
-        self.tells_until = now + HEARD_FOR;
-        let is_heard = |it: &Wall| self.is_heard(it, now);
-        let are_within = 2 * self.all.values().filter(|it| it.millis == 0 && is_heard(it)).count() > members;
-        let is_outvoted =
-            2 * self.all.values().filter(|it| it.millis >= 0 && is_heard(it)).count() >= members;
-        let mut is_undecided = false;
-        [self.behind, self.ahead] = [-1, 1].map(|sign| {
-            let (out, others): (Vec<&Wall>, Vec<&Wall>) =
-                self.all.values().partition(|it| it.millis.signum() == sign);
-            let against = others.into_iter().filter(|it| is_heard(it)).count();
-            let mut sizes = Vec::from_iter(out.iter().map(|it| it.millis.unsigned_abs()));
-            sizes.sort_unstable_by(|one, other| other.cmp(one));
-            let middle = ((sizes.len() + against) / 2).max(usize::from(!is_alone));
-            is_undecided |= (1..=middle).contains(&sizes.len()) && 2 * against < members;
-            sizes.get(middle).copied().unwrap_or(0)
-        });
-        self.are_within = are_within;
-        if is_outvoted {
-            if let Some(&own) = self.all.get(&me).filter(|it| it.was_set_unseen) {
-                self.update(
-                    me,
-                    Wall { version: own.version.saturating_add(1), was_set_unseen: false, ..own },
-                );
-            }
-        } else if self.behind == 0 {
-            let unseen = self.all.values().filter(|it| it.was_set_unseen);
-            self.behind = unseen.map(|it| it.millis.unsigned_abs()).max().unwrap_or(0);
-        }
+        let heard = || self.all.values().filter(|it| self.is_heard(it, now));
+        let fresh = heard().filter(|it| it.heard_at.is_some_and(|at| now < at + FRESH_FOR)).count();
+        let mut errors = Vec::from_iter(heard().map(|it| it.millis));
+        errors.sort_unstable();
+        (self.behind, self.ahead) = match errors.len().checked_sub(most) {
+            Some(spare) => (errors[spare].min(0).unsigned_abs(), errors[most - 1].max(0).unsigned_abs()),
+            None => (Lead::UNKNOWN, 0),
+        };
+        (self.heard, self.is_fresh) = (errors.len(), fresh >= most);
+        self.are_within = errors.iter().filter(|&&it| it == 0).count() >= most;
+        self.is_undecided = !self.are_within && self.heard < members;
         if self.ahead != 0 {
             self.last_ahead = self.ahead;
         }
-        is_undecided
+    }
+
+    /// Whether most members' clocks are heard.
+    pub(super) fn has_majority(&self) -> bool {
+        self.behind != Lead::UNKNOWN
+    }
+}
+
+impl Wall {
+    fn word(&self, node: NodeId, age: Option<Duration>) -> WallError {
+        let age_millis = age.map(|age| age.as_micros().div_ceil(1_000) as u32);
+        WallError { node: node.0, version: self.version, millis: self.millis, age_millis }
     }
 }
 
@@ -200,12 +199,30 @@ impl Walls {
 mod tests {
     use super::*;
 
+    const ME: NodeId = NodeId(1);
+
+    fn at(millis: u64) -> Instant {
+        Instant::from_micros(millis * 1_000)
+    }
+
     #[test]
     fn unchecked_bounds_shrink_no_error_but_show_one_in_the_other_direction() {
         let mut walls = Walls::default();
         for (measured, told) in [(9_000, 9_000), (0, 9_000), (-1_000, -1_000)] {
-            walls.measure(NodeId(1), measured, 1, Some(Instant::ZERO), false, Instant::ZERO);
+            walls.measure(ME, measured, 1, Some(Instant::ZERO), Instant::ZERO);
             assert_eq!(walls.errors()[0].millis, told);
+        }
+    }
+
+    #[test]
+    fn a_word_that_is_passed_on_keeps_its_age() {
+        let mut walls = Walls::default();
+        let word = |node, age| WallError { node, version: 0, millis: 0, age_millis: Some(age) };
+        for (now, age, behind) in [(10_000, 4_000, 0), (11_500, 5_500, Lead::UNKNOWN)] {
+            walls.measure(ME, 0, 1, None, at(now));
+            walls.hear(NodeId(2), &[word(2, 0), word(3, age)], false, at(now), at(now));
+            walls.count(5, at(now));
+            assert_eq!(walls.behind, behind);
         }
     }
 }

@@ -382,7 +382,7 @@ impl Node {
             }
             self.send(node, Kind::Heartbeat(heartbeat));
             if let Some(echo) = time_echo {
-                let time = self.time_of_day(echo);
+                let time = self.time_of_day(node, echo);
                 self.workers.first_mut().out.send_time(node, time);
             }
         }
@@ -444,7 +444,7 @@ impl Node {
                 .filter(concerns)
                 .map(|replica| replica.report(node, self.read_context(replica)))
                 .collect(),
-            ..self.time_of_day(peer.sent)
+            ..self.time_of_day(node, peer.sent)
         }
     }
 }

@@ -83,6 +83,7 @@ impl Node {
         let noted = noted.unwrap_or_default();
         view.adopt(&noted);
         view.clock = Clock::restore(saved_clock, start.boot, start.now);
+        view.clock.has_rebooted |= start.boot.is_none() && has_served;
         let mut saved: BTreeMap<SpaceId, _> =
             recovered.spaces.into_iter().map(|saved| (saved.space, saved)).collect();
         if saved.keys().any(|space| *space >= worker.quotas.next_space()) {

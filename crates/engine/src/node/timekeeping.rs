@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use runnel_cluster::clock::{Clock, Leap, Reading};
+use runnel_cluster::clock::{Leap, Reading};
 use runnel_cluster::peer::{Heartbeat, Moment, Trust};
 use runnel_model::config::{Boot, TICK};
 use runnel_model::notes::{Note, SavedClock};
@@ -61,7 +61,7 @@ impl Timekeeping {
 
 impl Node {
     /// The part of a heartbeat that [`Node::hear_time`] reads.
-    pub(super) fn time_of_day(&self, echo: Moment) -> Heartbeat {
+    pub(super) fn time_of_day(&self, to: NodeId, echo: Moment) -> Heartbeat {
         Heartbeat {
             sent: Moment { process: self.process, micros: self.now.to_micros() },
             echo,
@@ -71,7 +71,9 @@ impl Node {
             latest: self.view.clock.latest(self.now),
             is_clock_set: self.view.clock.is_checked(self.now),
             reckoning: self.view.clock.reckoning(),
-            wall_errors: self.view.clock.walls.to_tell(self.now),
+            wall_errors: self.view.clock.walls.to_tell(to, self.now),
+            asks_for_wall_errors: !self.view.clock.walls.is_fresh,
+            has_rebooted: self.view.clock.has_rebooted,
             powered_on_at: self.view.clock.powered_on_at,
             leapt_to: self.view.clock.leapt_to,
             health: self.view.health,
@@ -97,25 +99,32 @@ impl Node {
 
     /// Takes the time of day from a peer's heartbeat, which was sent after the moment `since` on this node's clock.
     pub(super) fn hear_time(&mut self, from: NodeId, heartbeat: &Heartbeat, since: Instant) {
-        let (now, is_quarantined) = (self.now, heartbeat.trust() == Trust::Quarantined);
+        let (now, clock) = (self.now, &mut self.view.clock);
         let peer = self.view.peers.all.entry(from).or_default();
         peer.claimed_time = heartbeat.wall;
-        let Clock { powered_on_at, leapt_to, .. } = &mut self.view.clock;
-        for (known, told) in [(powered_on_at, heartbeat.powered_on_at), (leapt_to, heartbeat.leapt_to)] {
-            if told > *known {
-                (*known, self.timekeeping.saved_at) = (told, None);
-            }
+        clock.has_rebooted |= heartbeat.has_rebooted && !clock.has_bounds();
+        if clock.hear_records(heartbeat.powered_on_at, heartbeat.leapt_to) {
+            self.timekeeping.saved_at = None;
         }
-        if heartbeat.earliest != 0 {
-            self.view.clock.walls.hear(from, &heartbeat.wall_errors, since, now);
+        let has_followed = !clock.is_before_leap(clock.latest(now));
+        // A peer that has yet to follow the cluster's last leap judges its clock by the old time.
+        let is_outdated = has_followed && clock.is_set() && clock.is_before_leap(heartbeat.latest);
+        let trust = if is_outdated { Trust::Wrong } else { heartbeat.trust() };
+        let is_quarantined = trust == Trust::Quarantined;
+        if heartbeat.earliest != 0 && !is_outdated {
+            clock.walls.hear(from, &heartbeat.wall_errors, heartbeat.asks_for_wall_errors, since, now);
         }
         if !heartbeat.wall_errors.is_empty() {
-            self.view.clock.walls.forget(|node| self.view.cluster.has_removed(node));
+            clock.walls.forget(|node| self.view.cluster.has_removed(node));
         }
         let round_trips = peer.round_trips.extremes(now);
         // A heartbeat that has waited out a pause or a cut measures a round trip too, but one that is far too long.
         let link_delay = round_trips.map(|extremes| extremes.shortest).filter(|&delay| delay < STALE);
         let is_timely = now < since + STALE.min(TIMELY + link_delay.unwrap_or_default());
+        if !has_followed && is_timely && heartbeat.is_clock_set && heartbeat.earliest >= clock.leapt_to {
+            clock.follow_peer(heartbeat.earliest, heartbeat.latest, since);
+            self.view.peers.all.values_mut().for_each(|peer| peer.wall = None);
+        }
         // A late reading is only blurred. It can keep narrow bounds checked, but could not bring wide ones together.
         if is_timely || now < since + STALE && self.view.clock.is_confirmed(now) {
             // A peer that is only starting has kept time through its restart, if it has bounds that are not this node's.
@@ -126,7 +135,7 @@ impl Node {
                 true => Reading::quarantined(heartbeat.earliest, heartbeat.latest, since, now)
                     .reckoning(heartbeat.reckoning, since)
                     .serving(heartbeat.is_clock_set),
-                false => Reading::new(heartbeat.wall, heartbeat.trust(), since, now).serving(has_kept_time),
+                false => Reading::new(heartbeat.wall, trust, since, now).serving(has_kept_time),
             };
             // The bounds would take in all of its blur, and spans would end late by that. A timely one is soon to follow.
             if is_timely || !self.view.clock.is_contradicted_by(reading) {

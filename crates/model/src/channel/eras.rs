@@ -16,6 +16,9 @@ use super::Lead;
 use crate::ids::LogTime;
 use crate::stats::Stats;
 
+/// A gap of more than so many milliseconds puts off waits too, and not only lifetimes.
+const LONGEST_SHORT_GAP: u64 = 600_000;
+
 /// Settings, and when they took effect.
 #[derive(Clone, PartialEq, prost::Message)]
 pub struct Era {
@@ -38,6 +41,9 @@ pub struct Era {
     /// Whether every suspension from before the era counts as one until a time of day.
     #[prost(bool, tag = "6")]
     pub marks_times: bool,
+    /// How many milliseconds the log's time skipped, if the era began after a gap that no monotonic clock has measured.
+    #[prost(uint64, optional, tag = "7")]
+    pub gap: Option<u64>,
 }
 
 /// A list that its copies share until one of them changes. Each checkpoint copies and compares every topic's eras.
@@ -173,13 +179,23 @@ impl Eras {
 
     /// The same, as the log's time leaps ahead by `leap` milliseconds.
     pub fn begin_era_after_leap(&mut self, now: LogTime, leap: u64) {
-        self.push_era(Era { from: now, leap, marks_times: false, ..self.present().clone() });
+        self.push_era(Era { leap, ..self.next_era(now) });
+    }
+
+    /// The same, after a gap of so many milliseconds. After a short one, as in an ordinary reboot, waits end by the wall clocks.
+    pub fn begin_era_after_gap(&mut self, now: LogTime, gap: u64) {
+        let leap = if gap > LONGEST_SHORT_GAP { gap } else { 0 };
+        self.push_era(Era { leap, gap: Some(gap), ..self.next_era(now) });
+    }
+
+    fn next_era(&self, from: LogTime) -> Era {
+        Era { from, topic: self.topic().clone(), lead: self.present().lead, ..Era::default() }
     }
 
     /// The same, for a topic whose records may have times of day that are not marked as such.
     pub fn begin_era_marking_times(&mut self, now: LogTime) {
         self.has_times_of_day = true;
-        self.push_era(Era { from: now, leap: 0, marks_times: true, ..self.present().clone() });
+        self.push_era(Era { marks_times: true, ..self.next_era(now) });
     }
 
     fn push_era(&mut self, era: Era) {
@@ -211,7 +227,7 @@ impl Eras {
             if !ended.topic.groups.iter().all(|group| had_group(group.id))
                 || ended.topic.groups.is_empty() && !earlier.topic.groups.is_empty()
                 || earlier_end.saturating_sub(earlier.topic.idle) > end.saturating_sub(ended.topic.idle)
-                || [&*earlier, &*ended].iter().any(|it| it.leap != 0 || it.marks_times)
+                || [&*earlier, &*ended].iter().any(|it| it.leap != 0 || it.gap.is_some() || it.marks_times)
                 || ended.lead.is_some_and(|it| earlier.lead != ended.lead && it.millis > end - earlier_end)
             {
                 return;

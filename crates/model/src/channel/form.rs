@@ -1,7 +1,7 @@
 //! What an append may give one life of a channel beyond its messages, and its bytes in the record.
 //!
 //! ```text
-//! extras  (65 | length | cold extent*)? | (64 | count, (first | generation)*)? | form | order | count, producer* | borrowed | active_at - written_at, if the form has abandon_after
+//! extras  (67 | least_overtime)? | (66 | overtime)? | (65 | length | cold extent*)? | (64 | count, (first | generation)*)? | form | order | count, producer* | borrowed | active_at - written_at, if the form has abandon_after
 //! borrowed  last | messages and bytes, unless last is 0
 //! form    flags | the ttl or time, if any | abandon_after, if any | content type
 //! flags   closed + 2 * (0, 1 for a ttl, 2 for a time) + 8 if it has abandon_after + 16 if it is abandoned
@@ -23,6 +23,7 @@ const ABANDONED: u8 = 16;
 const HAS_BOUNDARIES: u8 = 64;
 const HAS_COLD_EXTENTS: u8 = 65;
 const HAS_OVERTIME: u8 = 66;
+const HAS_LEAST_OVERTIME: u8 = 67;
 
 /// A record that has none of these does not have this at all.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -30,6 +31,8 @@ pub(super) struct Extras {
     pub form: Form,
     /// By how much the log's time must pass its `expires_at`, because of the log's [`Lead`](super::Lead).
     pub overtime: u64,
+    /// By how much it must do so in any case, because of gaps that no monotonic clock has measured.
+    pub least_overtime: u64,
     /// The last one that was accepted.
     pub order: Vec<u8>,
     pub producers: Producers,
@@ -116,7 +119,8 @@ impl Record {
             None => idle_at,
             Some(Expiry::Ttl(ttl)) => idle_at.min(self.active_at.saturating_add(ttl)),
             Some(Expiry::ExpiresAt(time)) => {
-                idle_at.min(time.saturating_add(self.extras.as_ref().map_or(0, |extras| extras.overtime)))
+                let overtime = self.extras.as_ref().map_or(0, |it| it.overtime.max(it.least_overtime));
+                idle_at.min(time.saturating_add(overtime))
             }
         }
     }
@@ -161,9 +165,11 @@ pub fn decode_form(reader: &mut Reader) -> Result<Form, Malformed> {
 impl Extras {
     #[cold]
     pub fn encode(&self, active_at: LogTime, out: &mut Vec<u8>) {
-        if self.overtime != 0 {
-            out.push(HAS_OVERTIME);
-            out.number(self.overtime);
+        for (tag, millis) in [(HAS_LEAST_OVERTIME, self.least_overtime), (HAS_OVERTIME, self.overtime)] {
+            if millis != 0 {
+                out.push(tag);
+                out.number(millis);
+            }
         }
         if let Some(cold) = &self.cold {
             out.push(HAS_COLD_EXTENTS);
@@ -185,10 +191,12 @@ impl Extras {
     /// Also gives the bytes that are left. To lend it the reader would keep that out of the registers for every record.
     #[cold]
     pub fn decode(active_at: LogTime, mut bytes: &[u8]) -> Result<(Box<Extras>, &[u8]), Malformed> {
-        let (mut overtime, mut cold) = (0, None);
-        if let Some(mut reader) = bytes.strip_prefix(&[HAS_OVERTIME]).map(Reader) {
-            overtime = reader.number()?;
-            bytes = reader.0;
+        let (mut least_overtime, mut overtime, mut cold) = (0, 0, None);
+        for (tag, millis) in [(HAS_LEAST_OVERTIME, &mut least_overtime), (HAS_OVERTIME, &mut overtime)] {
+            if let Some(mut reader) = bytes.strip_prefix(&[tag]).map(Reader) {
+                *millis = reader.number()?;
+                bytes = reader.0;
+            }
         }
         if let Some(mut reader) = bytes.strip_prefix(&[HAS_COLD_EXTENTS]).map(Reader) {
             cold = Some(Box::new(ColdExtents::decode(reader.string()?)?));
@@ -205,7 +213,17 @@ impl Extras {
             _ => active_at.checked_sub(reader.number()?).ok_or(Malformed)?,
         };
         Ok((
-            Box::new(Extras { form, overtime, order, producers, borrowed, written_at, boundaries, cold }),
+            Box::new(Extras {
+                form,
+                overtime,
+                least_overtime,
+                order,
+                producers,
+                borrowed,
+                written_at,
+                boundaries,
+                cold,
+            }),
             reader.0,
         ))
     }

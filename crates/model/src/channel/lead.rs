@@ -5,6 +5,7 @@
 //! times, so that what had ended by then stays ended.
 //!
 //! After slow clocks have been set right, it is the other way round. The log's time leaps to the time of day, and spans are put off.
+//! So they are after a **gap** that no monotonic clock has measured, because every machine has rebooted.
 
 use runnel_proto::wire::form::Expiry;
 
@@ -26,6 +27,9 @@ pub struct Lead {
 }
 
 impl Lead {
+    /// Its size while most members' clocks are not heard. That is 35 years, so no time of day comes.
+    pub const UNKNOWN: u64 = 1 << 40;
+
     /// Its size at a time of the log.
     pub fn at_log_time(self, time: LogTime) -> u64 {
         let passed = if self.shrinks_from == 0 { 0 } else { time.saturating_sub(self.shrinks_from) };
@@ -37,6 +41,10 @@ impl Lead {
         let passed = time_of_day.saturating_add(self.millis).saturating_sub(self.shrinks_from);
         if self.shrinks_from == 0 { self.millis } else { self.millis.saturating_sub(passed / SLOWDOWN) }
     }
+}
+
+fn put_off_by(leap: u64) -> impl Fn(&mut LogTime) {
+    move |time| *time = if *time == 0 { 0 } else { time.saturating_add(leap) }
 }
 
 impl Record {
@@ -51,9 +59,9 @@ impl Record {
         }
     }
 
-    /// Keeps what is left of each span, as the log's time leaps ahead by so many milliseconds.
-    pub(super) fn put_spans_off(&mut self, leap: u64) {
-        let put_off = |time: &mut LogTime| *time = if *time == 0 { 0 } else { time.saturating_add(leap) };
+    /// Keeps what is left of each suspension for a duration, back-off and lease, as the log's time leaps by so many milliseconds.
+    pub(super) fn put_waits_off(&mut self, leap: u64) {
+        let put_off = put_off_by(leap);
         for cursor in &mut self.cursors {
             if cursor.suspended_until != cursor.until_time {
                 put_off(&mut cursor.suspended_until);
@@ -70,11 +78,26 @@ impl Record {
         if self.overtime_without_groups.is_none() {
             put_off(&mut self.suspended_without_groups_until);
         }
+    }
+
+    /// The same for each span at whose end something is destroyed.
+    pub(super) fn put_lifetimes_off(&mut self, leap: u64) {
+        let put_off = put_off_by(leap);
         put_off(&mut self.active_at);
         self.stamps.iter_mut().for_each(|stamp| put_off(&mut stamp.time));
         if let Some(extras) = &mut self.extras {
             put_off(&mut extras.written_at);
             extras.producers.put_off(leap);
+        }
+    }
+
+    /// Keeps what is left until an `expires_at`, whatever the clocks show after a gap of so many milliseconds.
+    pub(super) fn put_expiry_off(&mut self, gap: u64) {
+        if let Some(extras) = &mut self.extras
+            && let Some(Expiry::ExpiresAt(_)) = extras.form.expiry
+        {
+            let overtime = if extras.overtime < Lead::UNKNOWN { extras.overtime } else { 0 };
+            extras.least_overtime = extras.least_overtime.max(overtime).saturating_add(gap);
         }
     }
 

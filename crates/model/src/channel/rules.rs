@@ -117,7 +117,11 @@ impl Record {
             self.backlog.keep(self.last - self.read_by_all());
             if let Some(next) = eras.get(at + 1) {
                 self.age(&era.topic, next.from);
-                self.put_spans_off(next.leap);
+                self.put_waits_off(next.leap);
+                self.put_lifetimes_off(next.gap.unwrap_or(next.leap));
+                if let Some(gap) = next.gap {
+                    self.put_expiry_off(gap);
+                }
                 if next.marks_times {
                     self.mark_suspensions_as_times();
                 }

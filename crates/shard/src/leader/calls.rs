@@ -476,7 +476,7 @@ impl Leading<'_> {
         }
         if has_messages {
             let (time, clock) = (self.cx.time(), &self.cx.view.clock);
-            self.cx.proposals.note_doubt(time, clock.doubt(time, now), clock.possible_lag(time, now));
+            self.cx.proposals.note_doubt(time, clock.doubt(time, now), clock.lag_of_dates(time, now));
         }
         self.cx.note_activity();
         Ok(())

@@ -71,7 +71,9 @@ impl LeaderContext<'_> {
     #[inline]
     pub fn knows_time(&mut self) -> bool {
         let clock = &self.view.clock;
-        if clock.has_walls_behind() || clock.leapt_to > self.state.summary.time || self.term.stands_still() {
+        let summary = &self.state.summary;
+        let has_news = clock.leapt_to > summary.time || clock.powered_on_at > summary.powered_on_at;
+        if clock.has_walls_behind() || has_news || self.term.stands_still() {
             self.time();
         }
         self.view.clock.is_settled(self.now) && !self.term.stands_still()

@@ -19,8 +19,10 @@ const REPEAT_GAP: Duration = Duration::from_secs(1);
 pub struct Leaps {
     proposed_lead: Option<Lead>,
     has_proposed_leap: bool,
-    /// Whether most wall clocks were ahead at the last review.
-    has_seen_lag: bool,
+    /// The start of the cluster whose gap this leader has proposed last.
+    proposed_power_on: u64,
+    /// The greatest lag that has been logged since most wall clocks were last not ahead.
+    logged_lag: u64,
     may_repeat_at: Instant,
 }
 
@@ -31,6 +33,11 @@ impl Leaps {
             return;
         }
         cx.time();
+        let powered_on_at = cx.view.clock.powered_on_at;
+        if let Some(to) = cx.term.unlogged_gap().filter(|_| powered_on_at > self.proposed_power_on) {
+            self.proposed_power_on = powered_on_at;
+            cx.proposals.push(Command::Gap { to, powered_on_at }, cx.now);
+        }
         let leap = cx.term.unlogged_leap();
         if let Some(to) = leap.filter(|_| !self.has_proposed_leap) {
             cx.proposals.push(Command::LeapTo(to), cx.now);
@@ -49,11 +56,18 @@ impl Leaps {
             cx.proposals.push(Command::Lead(lead), cx.now);
         }
         // If the clocks are ahead again, it was their return that was false, and the dates that it dropped are needed.
-        let (lag, since) = (cx.view.clock.possible_lag(time, cx.now), cx.view.clock.lags_since());
-        if lag != 0 && !self.has_seen_lag && time > since + LEAD_TOLERANCE {
-            cx.proposals.push(Command::DatedInLeap(since, lag), cx.now);
+        let lag = cx.view.clock.possible_lag(time, cx.now);
+        if lag == 0 {
+            self.logged_lag = 0;
+        } else if self.logged_lag == 0 || lag > self.logged_lag + LEAD_TOLERANCE {
+            self.logged_lag = lag;
+            // They may have been ahead already while too few of them were heard.
+            let unheard = cx.state.summary.leap_dates.iter().filter(|it| it.width >= Lead::UNKNOWN);
+            let seen = Some(cx.view.clock.lags_since()).filter(|since| time > since + LEAD_TOLERANCE);
+            if let Some(since) = unheard.map(|it| it.from).chain(seen).min() {
+                cx.proposals.push(Command::DatedInLeap(since, lag), cx.now);
+            }
         }
-        self.has_seen_lag = lag != 0;
         if cx.now >= self.may_repeat_at
             && let Some(since) = cx.view.clock.leaps_refuted_since(time, cx.now)
             && cx.state.summary.leap_dates.iter().any(|it| it.from >= since || it.is_refuted_at(time))

@@ -39,6 +39,8 @@ pub struct Term {
     outdated_lead: Option<Lead>,
     /// The time to which the clock has followed a leap that the log has yet to be told of.
     unlogged_leap: Option<LogTime>,
+    /// The time at the end of a gap that the log has yet to be told of.
+    unlogged_gap: Option<LogTime>,
     pub evidence: Evidence,
 }
 
@@ -57,6 +59,7 @@ impl Term {
             last_time: 0,
             outdated_lead: None,
             unlogged_leap: None,
+            unlogged_gap: None,
             evidence: Evidence::default(),
         }
     }
@@ -116,7 +119,8 @@ impl Term {
     /// The present on the log's clock, which is never ahead of the true time.
     ///
     /// Clocks may have been set back while the shard had no running leader. The time then stands still until the log has the
-    /// new [`Lead`], or a jump over that gap would end what is no longer due. So it does before a leap ahead is followed.
+    /// new [`Lead`], or a jump over that gap would end what is no longer due. So it does before a leap ahead is followed, and
+    /// after a reboot of every machine.
     pub fn time(&mut self, summary: &Summary, clock: &Clock, wall: LogTime, now: Instant) -> LogTime {
         let (last, next) =
             (self.last_time.max(summary.time), self.running_time(summary.time, clock, wall, now));
@@ -126,7 +130,11 @@ impl Term {
             // Clocks that keep going back must not stop the time for good.
             && (!self.is_announced || self.outdated_lead.is_none_or(|outdated| outdated == lead));
         self.outdated_lead = must_stand.then_some(lead);
-        let has_leapt = next > last + LEAD_TOLERANCE
+        // A restored shard must number its first generation by the present time.
+        let has_gap = clock.powered_on_at > summary.powered_on_at && !summary.is_newly_restored;
+        self.unlogged_gap = has_gap.then_some(next);
+        let has_leapt = !has_gap
+            && next > last + LEAD_TOLERANCE
             && (last + FAR_AHEAD + 1..=next + FAR_AHEAD).contains(&clock.leapt_to);
         self.unlogged_leap = has_leapt.then_some(next.min(clock.leapt_to));
         self.last_time = if self.stands_still() { last } else { next };
@@ -136,7 +144,11 @@ impl Term {
     /// Whether [`Self::time`] has stood still at its last reading.
     #[inline]
     pub fn stands_still(&self) -> bool {
-        self.outdated_lead.is_some() || self.unlogged_leap.is_some()
+        self.outdated_lead.is_some() || self.unlogged_leap.is_some() || self.unlogged_gap.is_some()
+    }
+
+    pub fn unlogged_gap(&self) -> Option<LogTime> {
+        self.unlogged_gap
     }
 
     pub fn unlogged_leap(&self) -> Option<LogTime> {

@@ -19,7 +19,8 @@ impl Leading<'_> {
         }
         while self.cx.proposals.due().is_some_and(|due| due <= now) {
             let time = self.cx.time();
-            let doubt = self.cx.view.clock.doubt(time, now);
+            // A gap is logged by itself, and must not count twice.
+            let doubt = self.cx.view.clock.doubt(self.cx.term.unlogged_gap().unwrap_or(time), now);
             // On a busy node every packet and sync is shared anyway, and the faster of two answers is worth more.
             // On full disks, a follower that lacks an entry when the leader restarts may have no room for a transfer.
             let is_thrifty = !self.cx.view.is_busy

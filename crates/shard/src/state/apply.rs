@@ -239,7 +239,7 @@ impl State {
     /// clusters apart that have started from the same restored folders.
     #[cold]
     fn number_by_own_time(&mut self) {
-        self.summary.is_newly_restored = false;
+        (self.summary.is_newly_restored, self.summary.powered_on_at) = (false, 0);
         let micros = self.summary.time.saturating_mul(1_000);
         if (self.summary.tokens_at_salvage + 1..MAX_EXACT - GENERATION).contains(&micros) {
             self.begin_generation(micros);
@@ -456,6 +456,11 @@ impl State {
                 Command::LeapTo(time) => {
                     self.leap_to(time);
                     self.latest = self.latest.max(time);
+                    observer.groups_removed(self, &[]);
+                }
+                Command::Gap { to, powered_on_at } => {
+                    self.skip_gap(to, powered_on_at);
+                    self.latest = self.latest.max(to);
                     observer.groups_removed(self, &[]);
                 }
                 Command::TimesOfDay(topic) => {

@@ -68,6 +68,8 @@ pub struct Life {
     /// The latest send or append that was accepted.
     written_at: u64,
     pub form: Form,
+    /// By how much gaps have put its `expires_at` off.
+    expiry_put_off: u64,
     pub order: Vec<u8>,
     /// The last epoch and seq of each.
     producers: BTreeMap<[u8; 16], (u64, u64)>,
@@ -254,7 +256,8 @@ impl Channel {
         match self.life.form.expiry {
             Some(Expiry::Ttl(ttl)) => self.life.active_at + ttl < now,
             Some(Expiry::ExpiresAt(time)) => {
-                time.saturating_add(self.lead.unwrap_or_default().at(time)) < now
+                time.saturating_add(self.lead.unwrap_or_default().at(time).max(self.life.expiry_put_off))
+                    < now
             }
             None => false,
         }
@@ -293,6 +296,17 @@ impl Channel {
         }
         while self.life.steps.first().is_some_and(|(_, time)| time.saturating_add(self.topic.history) < now) {
             (self.life.aged, self.life.aged_at) = self.life.steps.remove(0);
+        }
+    }
+
+    /// Keeps what is left of the life, as the log skips a short gap of so many milliseconds.
+    pub fn skip_gap(&mut self, gap: u64) {
+        let Life { active_at, written_at, steps, form, expiry_put_off, .. } = &mut self.life;
+        let times = [active_at, written_at].into_iter().chain(steps.iter_mut().map(|(_, time)| time));
+        times.filter(|time| **time != 0).for_each(|time| *time += gap);
+        if let Some(Expiry::ExpiresAt(time)) = form.expiry {
+            let lead = Some(self.lead.unwrap_or_default().at(time)).filter(|&it| it < Lead::UNKNOWN);
+            *expiry_put_off = lead.unwrap_or(0).max(*expiry_put_off) + gap;
         }
     }
 

@@ -41,10 +41,9 @@ fn drawn_seeds_with_a_drifting_clock_keep_every_promise() {
     assert!(campaign.failures.is_empty(), "{:#?}", campaign.failures);
 }
 
-/// This bug is open, and is among the known issues.
+/// One entry's time is 806 ms behind, and it has the doubt from which its `ttl` counts.
 #[test]
-#[should_panic(expected = "the log's time is behind")]
-fn the_log_s_time_keeps_up_beside_one_drifting_clock_and_one_absent_node() {
+fn spans_count_from_the_right_time_beside_one_drifting_clock_and_one_absent_node() {
     runnel_sim::simulate(DRIFTING + 610_008);
 }
 

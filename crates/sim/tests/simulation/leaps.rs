@@ -9,8 +9,9 @@ use runnel_client::{NodeId, Reply, Start, TopicChange};
 use runnel_sim::{ClientId, EPOCH, LEAPING, Setup, Subject, Terms, World, simulate_all};
 
 use crate::cast::*;
+use crate::gaps::{has_message, stream};
 
-const DAY_MS: i64 = 24 * HOUR_MS;
+pub const DAY_MS: i64 = 24 * HOUR_MS;
 const ALL: [NodeId; 3] = [A, B, C];
 pub const TOLERANCE_MS: i64 = 400;
 
@@ -51,7 +52,7 @@ pub fn step_clocks(world: &mut World, nodes: &[NodeId], millis: i64) {
 }
 
 /// Runs a script on a cluster whose time is going to be wrong, which the judge of histories would not accept.
-fn unjudged(nodes: u32, script: impl Fn(&mut World, ClientId)) {
+pub fn unjudged(nodes: u32, script: impl Fn(&mut World, ClientId)) {
     for seed in 0..2 {
         let mut world = World::ready(Setup::plain(nodes, seed));
         let client = world.add_client();
@@ -435,7 +436,7 @@ fn a_suspension_until_a_time_does_not_end_early_after_clocks_have_been_set_right
     }
 }
 
-fn suspend(world: &mut World, client: ClientId, channel: &Subject, suspension: Suspension) {
+pub fn suspend(world: &mut World, client: ClientId, channel: &Subject, suspension: Suspension) {
     let suspend = world.call(client, channel, None, |it| Operation::Suspend(it, suspension));
     world.outcome(suspend).unwrap();
 }
@@ -663,9 +664,8 @@ fn clocks_that_are_set_right_in_a_gap_end_nothing_although_the_other_nodes_retur
     [3, 5].into_iter().for_each(assert_awaits_corrected_clocks);
 }
 
-/// A known issue. Three of seven nodes can have enough witnesses, and nothing shows them that any clock has been set.
+/// Three of seven nodes can have enough witnesses, and nothing shows them that any clock has been set.
 #[test]
-#[should_panic(expected = "it is early")]
 fn a_minority_that_can_serve_awaits_clocks_that_were_set_right_in_a_gap() {
     assert_awaits_corrected_clocks(7);
 }
@@ -703,32 +703,80 @@ fn assert_awaits_corrected_clocks(nodes: u32) {
     }
 }
 
+/// A known issue. The read is right until the cluster follows the leap.
 #[test]
-fn one_clock_that_went_back_in_a_gap_holds_nothing_up_once_it_has_been_outvoted() {
-    assert_ignores_a_clock_that_went_back_in_a_gap(&ALL);
+#[should_panic(expected = "left out after 610 s")]
+fn a_read_since_a_time_leaves_out_nothing_that_a_minority_has_dated_while_the_other_clocks_were_set_forward()
+{
+    unjudged(7, |world, client| {
+        let all = world.node_ids();
+        all[3..].iter().for_each(|&node| world.pause(node));
+        step_clocks(world, &all[3..], 300_000);
+        world.run_for(seconds(8));
+        let since = Start::Since((EPOCH + world.now()).as_millis() as u64 + 299_000);
+        world.sent(client);
+        all[3..].iter().for_each(|&node| world.unpause(node));
+        for wait in [0, 5, 610] {
+            world.run_for(seconds(wait));
+            let read = world.call(client, &chat(), None, |it| Operation::Read(it, since, 9));
+            assert!(
+                matches!(world.outcome(read), Ok(Reply::Page(page)) if page.messages.len() == 1),
+                "it is left out after {wait} s"
+            );
+        }
+    });
 }
 
-/// A known issue. The two nodes can't tell this from a run in which the absent one's clock has been set too.
 #[test]
-#[should_panic(expected = "it is late")]
-fn one_clock_that_went_back_in_a_gap_holds_nothing_up_while_a_node_stays_away() {
-    assert_ignores_a_clock_that_went_back_in_a_gap(&[A, B]);
+fn clocks_that_are_set_right_beside_an_absent_node_end_no_stream() {
+    for (absence, wait) in [(0, 1), (3, 8)] {
+        unjudged(3, |world, client| {
+            world.kill(C);
+            world.run_for(seconds(absence));
+            step_clocks(world, &[B, C], -600_000);
+            world.run_for(seconds(wait));
+            let expiry = Some(Expiry::ExpiresAt((EPOCH + world.now() - seconds(300)).as_millis() as u64));
+            let stream = stream(world, client, "answer", Form { expiry, ..Form::default() });
+            world.run_for(seconds(2));
+            assert!(has_message(world, client, &stream));
+        });
+    }
 }
 
-fn assert_ignores_a_clock_that_went_back_in_a_gap(returning: &[NodeId]) {
+#[test]
+fn one_clock_that_went_back_holds_nothing_up_while_most_others_are_heard() {
+    for (nodes, absent) in [(3, &[][..]), (5, &[C])] {
+        unjudged(nodes, |world, client| {
+            let (message, ends) = (world.sent(client), world.now() + seconds(30));
+            suspend(world, client, &chat(), Suspension::Until(EPOCH + ends));
+            let (hold, all) = (world.attached(client), world.node_ids());
+            all.iter().for_each(|&node| world.pause(node));
+            world.run_for(seconds(2));
+            world.step_clock(B, -DAY_MS);
+            for &node in all.iter().filter(|node| !absent.contains(node)) {
+                world.unpause(node);
+                world.run_for(seconds(2));
+            }
+            assert_comes_at(world, ends, |world| world.hold(hold).taken == [message]);
+        });
+    }
+}
+
+/// The two nodes can't tell this from a run in which the absent one's clock has been set too.
+#[test]
+fn a_time_of_day_waits_for_an_absent_node_to_outvote_a_slow_clock_while_the_shard_serves() {
     unjudged(3, |world, client| {
-        let (message, ends) = (world.sent(client), world.now() + seconds(20));
+        let (message, ends) = (world.sent(client), world.now() + seconds(10));
         suspend(world, client, &chat(), Suspension::Until(EPOCH + ends));
         let hold = world.attached(client);
-        ALL.into_iter().for_each(|node| world.pause(node));
-        world.run_for(seconds(2));
         world.step_clock(B, -DAY_MS);
-        for &node in returning {
-            world.unpause(node);
-            world.run_for(seconds(2));
-        }
-        world.kill(C);
-        assert_comes_at(world, ends, |world| world.hold(hold).taken == [message]);
+        world.pause(C);
+        world.run_for(seconds(20));
+        assert_log_error(world, client, 0);
+        assert_eq!(world.hold(hold).taken, []);
+        world.unpause(C);
+        world.run_for(seconds(1));
+        assert_eq!(world.hold(hold).taken, [message]);
     });
 }
 
@@ -737,9 +785,8 @@ fn every_node_follows_the_leap_of_a_bare_majority() {
     assert_follows_a_bare_majority(5);
 }
 
-/// A known issue. A node votes only with those that it hears, and the leader hears too few of the clocks that have leapt.
+/// A node votes only with those that it hears, and the leader hears too few of the clocks that have leapt.
 #[test]
-#[should_panic(expected = "the log's time is out by")]
 fn a_node_follows_the_leap_of_a_majority_that_it_does_not_hear() {
     assert_follows_a_bare_majority(7);
 }

@@ -12,6 +12,7 @@ mod excuses;
 mod failure_timers;
 mod found_here;
 mod found_in_moves;
+mod gaps;
 mod gray;
 mod history;
 mod index_room;

@@ -155,8 +155,9 @@ impl CheckpointEffects {
         }
         self.is_reset |= (before.first_hash, before.end_hash) != (summary.first_hash, summary.end_hash);
         self.has_ended_holds |= before.tokens_at_salvage != summary.tokens_at_salvage;
-        let may_have_new_eras = (before.topics_version, before.lead, before.doubted_until)
-            != (summary.topics_version, summary.lead, summary.doubted_until);
+        let may_have_new_eras =
+            (before.topics_version, before.lead, before.doubted_until, before.powered_on_at)
+                != (summary.topics_version, summary.lead, summary.doubted_until, summary.powered_on_at);
         for eras in before.topics.iter().filter(|_| may_have_new_eras) {
             let topic = TopicId(eras.topic().id);
             match summary.eras(topic) {

@@ -458,7 +458,7 @@ impl Worker<'_> {
             self.commit().await?;
             let transcript = &self.conversation.transcript;
             let (delay, expected_last) =
-                match transcript.current().map_or(0, |turn| turn.delay(self.loan.io.moment())) {
+                match transcript.current().map_or(0, |turn| turn.suspension(self.loan.io.moment())) {
                     0 => break,
                     delay if races < MAX_RACES => (delay, Some(transcript.position)),
                     delay => (delay.min(SETBACK.as_millis() as u64), None),

@@ -73,6 +73,9 @@ pub struct Moment {
     pub lead: u64,
 }
 
+/// How often a turn whose time of day has come by the cluster's time asks whether most clocks have reached it too.
+const LEAD_RECHECK_MILLIS: u64 = 60_000;
+
 pub type Usage = BTreeMap<String, serde_json::Number>;
 
 #[derive(Clone, Debug, PartialEq)]
@@ -256,5 +259,10 @@ impl Turn {
     pub fn delay(&self, Moment { time, lead }: Moment) -> u64 {
         let now = if self.is_time_of_day { time.saturating_sub(lead) } else { time };
         self.until.map_or(0, |until| until.saturating_sub(now))
+    }
+
+    /// For how long to suspend its conversation. A lead can end at any time, so a turn that waits only for that looks again.
+    pub fn suspension(&self, now: Moment) -> u64 {
+        self.delay(now).min(self.delay(Moment { lead: 0, ..now }).max(LEAD_RECHECK_MILLIS))
     }
 }
