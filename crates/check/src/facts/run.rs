@@ -167,12 +167,9 @@ impl Run {
         gaps.flat_map(|&(gap, _)| self.unhealed(Span::at(gap.start))).map(|it| it.end).fold(from, Micros::max)
     }
 
-    /// By how much the nodes may doubt the time of a message that is sent in one span, and read in another.
-    /// A leap that counts again also covers the break since it last did.
-    pub fn doubt(&self, sent: Span, read: Span) -> Micros {
-        let leap = |span| largest_in(&self.leaps_ahead, span);
-        let continued = leap(Span::new(0, sent.end)).min(leap(Span::new(sent.start, read.end.max(sent.end))));
-        largest_in(&self.round_trips, sent) + leap(sent).max(continued)
+    /// By how much the nodes may doubt the time of a message that is sent in this span.
+    pub fn doubt(&self, span: Span) -> Micros {
+        largest_in(&self.round_trips, span) + largest_in(&self.leaps_ahead, span)
     }
 
     pub fn settings(&self, topic: &str) -> Option<&Settings> {

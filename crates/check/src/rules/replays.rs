@@ -78,7 +78,7 @@ fn check_page(
         }
         ReadStart::SinceMs(since) => (
             channel.log.entry(first).is_some_and(|entry| {
-                entry.span.end + tolerance < millis(since) - channel.run.doubt(entry.span, step.span)
+                entry.span.end + tolerance < millis(since) - channel.run.doubt(entry.span)
             }),
             channel.log.entry(left_out).is_some_and(|entry| entry.span.start - tolerance >= millis(since)),
             true,
