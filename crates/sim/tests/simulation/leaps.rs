@@ -703,9 +703,7 @@ fn assert_awaits_corrected_clocks(nodes: u32) {
     }
 }
 
-/// A known issue. The read is right until the cluster follows the leap.
 #[test]
-#[should_panic(expected = "left out after 610 s")]
 fn a_read_since_a_time_leaves_out_nothing_that_a_minority_has_dated_while_the_other_clocks_were_set_forward()
 {
     unjudged(7, |world, client| {
