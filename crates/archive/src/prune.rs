@@ -14,8 +14,8 @@ use crate::{Archive, Error};
 pub struct Retention {
     /// So many of the newest.
     pub last: usize,
-    /// Those that were taken at or after this time, in milliseconds since the Unix epoch.
-    pub since: u64,
+    /// Those that are at most so many milliseconds older than the newest. A fast clock must not age them all.
+    pub within: Option<u64>,
 }
 
 /// What [`prune`] has removed, or would.
@@ -85,16 +85,18 @@ pub fn prune(archive: &Archive, retention: Retention, is_dry_run: bool) -> Resul
 
 /// The place of the oldest backup that the operator wants to keep, or else of the newest.
 fn first_to_retain(backups: &[Listed], retention: Retention, now: u64) -> usize {
-    let (mut first, mut newer, mut date) = (0, 0, u64::MAX - 1);
+    let (mut first, mut newer, mut date, mut newest) = (0, 0, now, None);
     for (place, listed) in backups.iter().enumerate().rev().filter(|(_, it)| it.state != State::Outdated) {
         // Whatever one clock has said, a backup is no older than its last entry, and no younger than the next backup.
         if let Some(backup) = &listed.outline {
             let entries = backup.shards.iter().map(|shard| shard.time).filter(|&time| time <= now);
             date = date.min(entries.fold(backup.taken_at, u64::max));
+            newest.get_or_insert(date);
         }
+        let is_young = retention.within.is_some_and(|span| newest.unwrap_or(date) - date <= span);
         // A backup whose manifest can't be read now may use any file of the one before.
         let is_base_of_unread = first == place + 1 && backups[first].outline.is_none();
-        if newer < retention.last.max(1) || date >= retention.since || is_base_of_unread {
+        if newer < retention.last.max(1) || is_young || is_base_of_unread {
             first = place;
         }
         newer += 1;
@@ -137,7 +139,8 @@ mod tests {
             let outline = Some(Manifest { taken_at, shards, ..Default::default() });
             Listed { name: String::new(), state: State::Complete, outline }
         };
-        first_to_retain(&Vec::from_iter(times.iter().map(listed)), Retention { last: 0, since: 90 }, 100)
+        let retention = Retention { last: 0, within: Some(10) };
+        first_to_retain(&Vec::from_iter(times.iter().map(listed)), retention, 100)
     }
 
     #[test]
@@ -158,5 +161,6 @@ mod tests {
         assert_eq!(first_retained(&[(5_000, 70), (80, 80), (92, 92), (99, 99)]), 2);
         assert_eq!(first_retained(&[(80, 80), (92, 92), (1, 95), (99, 99)]), 1);
         assert_eq!(first_retained(&[(70, 5_000), (80, 5_000), (99, 5_000)]), 2);
+        assert_eq!(first_retained(&[(5, 5), (15, 15), (20, 20)]), 1);
     }
 }

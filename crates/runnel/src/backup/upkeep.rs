@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use bytesize::ByteSize;
-use runnel_archive::{Archive, Catalog, Error, Listed, Retention, State, now};
+use runnel_archive::{Archive, Catalog, Error, Listed, Retention, State};
 use serde_json::json;
 
 use super::{ErasedNames, KeyFile, contents, to_json, warn_of_gaps};
@@ -32,7 +32,7 @@ pub enum Command {
         /// Keep so many of the newest backups
         #[arg(long, value_name = "N", group = "keep")]
         keep_last: Option<usize>,
-        /// Keep the backups that are no older than this
+        /// Keep the backups that are at most this much older than the newest
         #[arg(long, value_name = "DURATION", group = "keep", value_parser = units::parse_finite_duration)]
         keep_within: Option<Duration>,
         /// Only say what would be removed
@@ -78,8 +78,8 @@ pub fn run(command: Command, output: &Connection) -> Result<()> {
             output.answer(text, json!({ "outcome": "ok", "backup": backup }))
         }
         Command::Prune { place, keep_last, keep_within, dry_run } => {
-            let since = keep_within.map_or(u64::MAX, |span| now().saturating_sub(span.as_millis() as u64));
-            prune(&place.open()?, Retention { last: keep_last.unwrap_or(0), since }, dry_run, output)
+            let within = keep_within.map(|span| span.as_millis() as u64);
+            prune(&place.open()?, Retention { last: keep_last.unwrap_or(0), within }, dry_run, output)
         }
     }
 }
