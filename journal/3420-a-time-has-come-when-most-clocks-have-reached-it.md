@@ -16,7 +16,7 @@ Two expected failures of the simulator had the same cause: three of seven nodes 
 - It sent the whole table in every heartbeat, which grows with the cluster. Now a node asks for it when it has not heard a majority for 1.5 s. Three right clocks send nothing.
 - A word that was passed on counted as fresh on arrival, so a dead node could vouch for a time. Words now carry their age.
 - A dead node's last word stood for 5 s against a clock that went out after it. It now stands for half a second. To drop it at once would log a lead, and count topics again, at each jump of one clock.
-- Without a majority, the lag was 0. It is now unbounded, and the real lag is logged for that period once it is known. My first try kept the period in the clock, and failed its test: the read left the message out once the leap was followed. Now the leader finds it in the log, but that last read still fails, for a cause that is not traced. It is a known issue.
+- Without a majority, the lag was 0. It is now unbounded, and the real lag is logged for that period once it is known. My first try kept the period in the clock, and failed its test: the read left the message out once the leap was followed. Now the leader finds it in the log, which passes ([3620](3620-breaking-the-clocks.md)).
 - A node that had followed a leap ignored all peers that had not. One that followed alone and was then cut off could never have confirmed its time again, and so never have been followed. Their wall clocks now vote if they fit its bounds.
 - `leapt_to` only rose, so it would have outlived a reboot with right clocks. It now belongs to one `powered_on_at`.
 

@@ -33,3 +33,4 @@
 - [3630](3630-breaking-exact-restores.md) Exact restores lost nothing. Erased channels returned from a mirror, from the outputs and from a folder's index, and a salvage could go unrecorded.
 - [3610](3610-drains-or-back-offs.md) Drains delay innocent turns for minutes, and back-offs alone starve a job among many poison messages. A short isolation mends that.
 - [3641](3641-breaking-the-gate-and-the-life-cycle.md) The gate of formats held, but a rolled-back disk served before it had its stamp. The life cycle matches 34fe1255's.
+- [3620](3620-breaking-the-clocks.md) The rule of most members' clocks held. The judge missed a member, a reboot moves `active_at`, and a fast clock pruned young backups.
