@@ -28,6 +28,7 @@
 - [3560](3560-breaking-private-messages-trims-and-lists.md) An attempt to break private messages, trims and lists found leaks and wrong answers, and made one test strict again.
 - [3570](3570-breaking-the-adapters.md) The adapters under real LangGraph and Pydantic AI: four leaks, and several lost or wrong answers.
 - [3600](3600-breaking-the-last-click.md) A refused page, a second tab or a full storage could send an approval against the last click, and two kinds of commit still passed over an unread message.
+- [3675](3675-the-last-click-outlasts-its-tab.md) A tab that returned sent its approval against a later click in a tab that had closed.
 - [3580](3580-breaking-the-chained-keys.md) No key of cold history outlived its message. A new group could cut an old pack, and sealing takes up to 62 times as long.
 - [3591](3591-breaking-stored-positions.md) Commits and leases took positions from before a restore, and a commit inside a character drops its start. The changed judge of erasure is as strict.
 - [3630](3630-breaking-exact-restores.md) Exact restores lost nothing. Erased channels returned from a mirror, from the outputs and from a folder's index, and a salvage could go unrecorded.

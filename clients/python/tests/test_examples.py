@@ -14,6 +14,7 @@ import signal
 import socket
 import subprocess
 import sys
+import time
 from collections.abc import AsyncIterator, Iterator
 from pathlib import Path
 from urllib.parse import urlsplit
@@ -203,6 +204,8 @@ async def test_the_chat_loses_no_message_and_says_when_it_is_cut_off(page: Page)
 
 
 REPLY = re.compile("/reply$")
+CALLS = re.compile("/(events|reply|stop)")
+MODULE = ROOT / "clients/python/src/runnel/turns/browser.js"
 
 
 def refunds(folder: Path) -> int:
@@ -231,6 +234,14 @@ async def kill_the_agents(*tabs: Page) -> None:
         await expect(tab.locator("main")).to_have_attribute("data-connection", "connecting")
 
 
+async def kill_the_agents_for_now(*tabs: Page) -> None:
+    """Each tab stays cut off until it drops its route of `CALLS`."""
+    for tab in tabs:
+        await tab.route("**/browser.js", lambda route: route.fulfill(path=MODULE))
+        await tab.route(CALLS, lambda route: route.fulfill(status=503))
+    await kill_the_agents(*tabs)
+
+
 @pytest.mark.parametrize(
     ("clicks", "status", "count"),
     [
@@ -250,8 +261,7 @@ async def test_the_last_click_counts_while_the_servers_are_dead(
     page: Page, tmp_path: Path, clicks: list[str], status: str, count: int
 ) -> None:
     # A real application's page and modules come from somewhere that is still up.
-    module = ROOT / "clients/python/src/runnel/turns/browser.js"
-    await page.context.route("**/browser.js", lambda route: route.fulfill(path=module))
+    await page.context.route("**/browser.js", lambda route: route.fulfill(path=MODULE))
     row, tab, other = await ask_for_a_refund(page), page, await page.context.new_page()
     await other.goto(page.url)
     await expect(other.locator("article")).to_have_attribute("data-status", "waiting")
@@ -280,6 +290,52 @@ async def test_the_last_click_counts_while_the_servers_are_dead(
     assert refunds(tmp_path) == count
     # An approval that raced with a stop could lose by chance.
     assert any('"value":true' in body for body in bodies) == bool(count)
+
+
+@pytest.mark.parametrize(("absence", "last"), [("left", "Decline"), ("left", "Stop"), ("deaf", "Decline")])
+async def test_the_last_click_outlasts_its_tab(page: Page, tmp_path: Path, absence: str, last: str) -> None:
+    if absence == "deaf":
+        # Like a tab that has thawed, whose timers run before it hears the others.
+        await page.add_init_script("delete globalThis.BroadcastChannel")
+        await page.reload()
+    row, other, address = await ask_for_a_refund(page), await page.context.new_page(), page.url
+    await other.goto(address)
+    await expect(other.locator("article")).to_have_attribute("data-status", "waiting")
+    await kill_the_agents_for_now(page, other)
+    await click(page, "Approve")
+    await expect(row.locator(".reply")).to_contain_text("has not been sent yet")
+    if absence == "left":
+        await page.goto("about:blank")
+    await click(other, last)
+    await other.close()
+    await page.unroute(CALLS)
+    if absence == "left":
+        await page.goto(address)
+    await expect(page.locator("main")).to_have_attribute("data-connection", "connected")
+    await expect(row).to_contain_text(re.compile("did not count|completed"))
+    assert refunds(tmp_path) == 0
+    # The user can still change their mind, and then nothing is left in the shared storage.
+    await click(page, "Approve")
+    await expect(row).to_have_attribute("data-status", "completed")
+    assert refunds(tmp_path) == 1
+    assert await page.evaluate("localStorage.length") == 0
+
+
+async def test_a_closed_tab_s_reply_is_sent_by_no_other_and_expires(page: Page, tmp_path: Path) -> None:
+    await ask_for_a_refund(page)
+    await kill_the_agents_for_now(page)
+    await click(page, "Approve")
+    other, address = await page.context.new_page(), page.url
+    await page.close()
+    await other.route("**/browser.js", lambda route: route.fulfill(path=MODULE))
+    await other.goto(address)
+    await expect(other.get_by_role("button", name="Decline")).to_be_enabled()
+    assert await other.evaluate("localStorage.length") == 1
+    await other.clock.set_system_time(time.time() + 31 * 86_400)
+    await other.reload()
+    await expect(other.locator("article")).to_have_attribute("data-status", "waiting")
+    assert await other.evaluate("localStorage.length") == 0
+    assert refunds(tmp_path) == 0
 
 
 async def test_a_reply_that_may_have_arrived_cannot_be_declined(page: Page, tmp_path: Path) -> None:
@@ -327,6 +383,8 @@ async def test_no_tab_offers_to_decline_what_another_may_have_approved(page: Pag
     for tab in tabs:
         await expect(tab.locator(".reply")).to_contain_text("may have arrived (another tab has sent it)")
         await expect(tab.get_by_role("button", name="Decline")).to_be_disabled()
+    # Closing alone ends the route too, which can let the held request through.
+    await page.goto("about:blank")
     await page.close()
     await click(tabs[1], "Approve")
     for tab in tabs:

@@ -86,6 +86,8 @@ export interface PendingReply {
   value: unknown;
   /** When it was made, by `Date.now()`. */
   at: number;
+  /** Marks it as the last click among this browser's tabs. */
+  mark?: string;
   /**
    * - `unsent`: it has not left the page, so a later reply or stop replaces it.
    * - `sending`: it may have arrived, and is repeated until that is known.
@@ -136,6 +138,9 @@ const SLOWEST_BYTES_PER_MS = 16;
 const STOP_WAIT_MS = 1_000;
 /** A hidden tab that has given up its connection loads the conversation this often. */
 const HIDDEN_POLL_MS = 10_000;
+/** A reply's mark is removed after this long, since its tab may have closed for good. */
+const MARK_LIFE_MS = 30 * 86_400_000;
+const MARK_PREFIX = "runnel-last-click ";
 const UNFINISHED: readonly Status[] = ["queued", "running", "postponed", "waiting", "parked"];
 
 /** Ends the sending of a reply with success. */
@@ -229,9 +234,58 @@ export function applyEvent<Content>(
   }
 }
 
+/**
+ * Marks the last click at each wait in `localStorage`, which all tabs share and which outlasts them. A reply is sent
+ * only while its mark is there. A mark holds no value, so it can hold a reply back, but no tab can send one from it.
+ */
+class LastClicks {
+  readonly #prefix: string;
+
+  constructor(url: string) {
+    this.#prefix = `${MARK_PREFIX}${document ? new URL(url, document.baseURI) : url} `;
+    this.#remove(MARK_PREFIX, (at) => Date.now() - at > MARK_LIFE_MS);
+  }
+
+  /** The reply gets no mark if the storage is blocked or full. */
+  mark(reply: PendingReply): PendingReply {
+    // Each has a key of its own, since a tab reads the storage late, and would otherwise remove its successor's.
+    const mark = this.#prefixOf(reply) + randomId();
+    this.overrule(reply);
+    const isStored = withSharedStorage((storage) => (storage.setItem(mark, `${reply.at}`), true));
+    return isStored ? { ...reply, mark } : reply;
+  }
+
+  isOverruled({ mark }: PendingReply): boolean {
+    return !!mark && !withSharedStorage((storage) => storage.getItem(mark));
+  }
+
+  overrule(click: Click): void {
+    this.#remove(this.#prefixOf(click), () => true);
+  }
+
+  unmark({ mark }: PendingReply): void {
+    if (mark) withSharedStorage((storage) => storage.removeItem(mark));
+  }
+
+  /** How the marks begin that this click overrules. */
+  #prefixOf({ id, name }: Click): string {
+    return this.#prefix + [id, name].map((part) => JSON.stringify(part) ?? "").join("");
+  }
+
+  #remove(prefix: string, isMeant: (at: number) => boolean): void {
+    withSharedStorage((storage) => {
+      for (const key of Object.keys(storage))
+        if (key.startsWith(prefix) && isMeant(Number(storage.getItem(key)))) storage.removeItem(key);
+    });
+  }
+}
+
 /** What `Replies` needs of its conversation. */
 interface Courier {
   connection(): Conversation["connection"];
+  lastClicks: LastClicks;
+  /** Is given a reply that this page has stopped sending. */
+  onEnd(reply: PendingReply): void;
   /** Makes one attempt. `onLeaving` is called just before the request leaves the page. */
   post(reply: PendingReply, signal: AbortSignal, onLeaving: () => void): Promise<void>;
   /** Is given the reply that has changed, unless that has been removed. */
@@ -261,12 +315,14 @@ class Replies {
   }
 
   async add(reply: PendingReply): Promise<void> {
+    this.#withdrawIfOverruled(reply);
     const [earlier, delivery] = [this.find(reply), this.#deliveries.get(keyOf(reply))];
     const isRepeat = earlier && isSameJson(earlier.value, reply.value);
     if (isRepeat && (delivery || earlier.status === "sent")) return delivery?.made;
     if (earlier?.status === "sent") throw new HttpError(409, "an earlier reply has counted");
     if (earlier) this.#withdraw(earlier, "a later reply has replaced it");
-    return this.#start({ ...reply, status: mayHaveArrived(earlier) ? "sending" : "unsent" });
+    const marked = this.#courier.lastClicks.mark(reply);
+    return this.#start({ ...marked, status: mayHaveArrived(earlier) ? "sending" : "unsent" });
   }
 
   /** Ends the sending of what a later click contradicts. */
@@ -317,6 +373,12 @@ class Replies {
     if (isOwed(reply)) this.#giveUp(reply, new HttpError(409, why));
   }
 
+  #withdrawIfOverruled(wait: WaitName): void {
+    const reply = this.find(wait);
+    if (reply && this.#courier.lastClicks.isOverruled(reply))
+      this.#withdraw(reply, "a later click has replaced it, or it has expired");
+  }
+
   #giveUp(reply: PendingReply, cause: Error): void {
     const [isInDoubt, error] = [mayHaveArrived(reply), cause.message];
     const thrown = isInDoubt ? new UnknownOutcome(reply.id, cause) : cause;
@@ -324,6 +386,7 @@ class Replies {
   }
 
   #end(wait: WaitName, last: PendingReply | undefined, reason: unknown): void {
+    if (this.#deliveries.has(keyOf(wait))) this.#courier.onEnd(this.find(wait)!);
     this.#deliveries.get(keyOf(wait))?.end.abort(reason);
     this.#deliveries.delete(keyOf(wait));
     this.#set(wait, last);
@@ -350,6 +413,7 @@ class Replies {
     for (let failures = 0, isFirst = true; !signal.aborted; isFirst = false) {
       if (courier.connection() === "connecting") {
         await sleep(FIRST_PAUSE_MS);
+        this.#withdrawIfOverruled(reply);
         continue;
       }
       if (courier.connection() === "closed" && !isFirst) {
@@ -359,7 +423,11 @@ class Replies {
       }
       const sending: PendingReply = { ...reply, status: "sending" };
       try {
-        await courier.post(reply, signal, () => this.#set(reply, sending));
+        await courier.post(reply, signal, () => {
+          this.#withdrawIfOverruled(reply);
+          signal.throwIfAborted();
+          this.#set(reply, sending);
+        });
         if (!signal.aborted) this.#end(reply, { ...reply, status: "sent" }, COUNTED);
       } catch (error) {
         if (signal.aborted) return;
@@ -406,6 +474,7 @@ export class Conversation<Content = unknown> {
   /** The keys of the stops that have had no clear answer yet, by their turns. They are repeated whenever the page connects. */
   readonly #owedStops: Map<string, string>;
   readonly #replies: Replies;
+  readonly #lastClicks: LastClicks;
   /** Carries clicks between this browser's tabs, since a tab must not send what the user has overruled in another. */
   readonly #tabs: InstanceType<typeof BroadcastChannel> | undefined;
   /** Whether `close` has been called. After a mere final error, clicks are still stored and heard. */
@@ -426,8 +495,12 @@ export class Conversation<Content = unknown> {
     this.#options = options;
     const stored = (kind: string) => JSON.parse(options.storage?.getItem(`${kind} ${url}`) ?? "[]");
     this.#owedStops = new Map(stored("runnel-stops"));
+    this.#lastClicks = new LastClicks(url);
     this.#replies = new Replies(stored("runnel-replies"), {
       connection: () => this.connection,
+      lastClicks: this.#lastClicks,
+      // After `close`, a newer `Conversation` may be sending the same reply.
+      onEnd: (reply) => this.#isRetired || this.#lastClicks.unmark(reply),
       post: (reply, signal, onLeaving) => this.#postReply(reply, signal, onLeaving),
       onChange: (reply) => {
         if (reply) this.#tellTabsOf(reply);
@@ -564,6 +637,7 @@ export class Conversation<Content = unknown> {
     // After a reload, a reply may be known before its turn is.
     const meant = id ?? seen ?? this.pendingReplies.find(isUndecided)?.id;
     this.#replies.overrule({ id: meant });
+    this.#lastClicks.overrule({ id: meant });
     this.#tellTabs({ click: { id: meant } });
     const key = randomId();
     if (meant !== undefined) this.#owedStops.set(meant, key);
@@ -819,6 +893,17 @@ export class Conversation<Content = unknown> {
 
 /** The package is compiled without the DOM's types. Outside a page there is no `document`. */
 const { document } = globalThis as { document?: EventTarget & { hidden: boolean; baseURI: string } };
+
+type SharedStorage = NonNullable<ConversationOptions["storage"]> & { removeItem(key: string): void };
+
+/** Gives nothing outside a page, or if the browser refuses, which must not keep a click from being sent. */
+function withSharedStorage<Result>(use: (storage: SharedStorage) => Result): Result | undefined {
+  try {
+    return document && use((globalThis as unknown as { localStorage: SharedStorage }).localStorage);
+  } catch {
+    return undefined;
+  }
+}
 
 /** Over HTTP/1.1 all of a browser's tabs share six connections to a host, so hidden tabs must not keep theirs. */
 function mustYieldConnection(url: string): boolean {

@@ -16,6 +16,9 @@ const SLOWEST_BYTES_PER_MS = 16;
 const STOP_WAIT_MS = 1_000;
 /** A hidden tab that has given up its connection loads the conversation this often. */
 const HIDDEN_POLL_MS = 10_000;
+/** A reply's mark is removed after this long, since its tab may have closed for good. */
+const MARK_LIFE_MS = 30 * 86_400_000;
+const MARK_PREFIX = "runnel-last-click ";
 const UNFINISHED = ["queued", "running", "postponed", "waiting", "parked"];
 /** Ends the sending of a reply with success. */
 const COUNTED = Symbol("counted");
@@ -87,6 +90,46 @@ export function applyEvent(turns, event) {
     }
 }
 /**
+ * Marks the last click at each wait in `localStorage`, which all tabs share and which outlasts them. A reply is sent
+ * only while its mark is there. A mark holds no value, so it can hold a reply back, but no tab can send one from it.
+ */
+class LastClicks {
+    #prefix;
+    constructor(url) {
+        this.#prefix = `${MARK_PREFIX}${document ? new URL(url, document.baseURI) : url} `;
+        this.#remove(MARK_PREFIX, (at) => Date.now() - at > MARK_LIFE_MS);
+    }
+    /** The reply gets no mark if the storage is blocked or full. */
+    mark(reply) {
+        // Each has a key of its own, since a tab reads the storage late, and would otherwise remove its successor's.
+        const mark = this.#prefixOf(reply) + randomId();
+        this.overrule(reply);
+        const isStored = withSharedStorage((storage) => (storage.setItem(mark, `${reply.at}`), true));
+        return isStored ? { ...reply, mark } : reply;
+    }
+    isOverruled({ mark }) {
+        return !!mark && !withSharedStorage((storage) => storage.getItem(mark));
+    }
+    overrule(click) {
+        this.#remove(this.#prefixOf(click), () => true);
+    }
+    unmark({ mark }) {
+        if (mark)
+            withSharedStorage((storage) => storage.removeItem(mark));
+    }
+    /** How the marks begin that this click overrules. */
+    #prefixOf({ id, name }) {
+        return this.#prefix + [id, name].map((part) => JSON.stringify(part) ?? "").join("");
+    }
+    #remove(prefix, isMeant) {
+        withSharedStorage((storage) => {
+            for (const key of Object.keys(storage))
+                if (key.startsWith(prefix) && isMeant(Number(storage.getItem(key))))
+                    storage.removeItem(key);
+        });
+    }
+}
+/**
  * A page's replies, one for each wait. The user's last click is the only one that is ever sent or repeated.
  *
  * A request that gets no clear answer may have arrived, and cannot be called back. So a reply stays in the page for as
@@ -107,6 +150,7 @@ class Replies {
         return this.all.find((reply) => keyOf(reply) === keyOf(wait));
     }
     async add(reply) {
+        this.#withdrawIfOverruled(reply);
         const [earlier, delivery] = [this.find(reply), this.#deliveries.get(keyOf(reply))];
         const isRepeat = earlier && isSameJson(earlier.value, reply.value);
         if (isRepeat && (delivery || earlier.status === "sent"))
@@ -115,7 +159,8 @@ class Replies {
             throw new HttpError(409, "an earlier reply has counted");
         if (earlier)
             this.#withdraw(earlier, "a later reply has replaced it");
-        return this.#start({ ...reply, status: mayHaveArrived(earlier) ? "sending" : "unsent" });
+        const marked = this.#courier.lastClicks.mark(reply);
+        return this.#start({ ...marked, status: mayHaveArrived(earlier) ? "sending" : "unsent" });
     }
     /** Ends the sending of what a later click contradicts. */
     overrule({ id, name, value }) {
@@ -171,12 +216,19 @@ class Replies {
         if (isOwed(reply))
             this.#giveUp(reply, new HttpError(409, why));
     }
+    #withdrawIfOverruled(wait) {
+        const reply = this.find(wait);
+        if (reply && this.#courier.lastClicks.isOverruled(reply))
+            this.#withdraw(reply, "a later click has replaced it, or it has expired");
+    }
     #giveUp(reply, cause) {
         const [isInDoubt, error] = [mayHaveArrived(reply), cause.message];
         const thrown = isInDoubt ? new UnknownOutcome(reply.id, cause) : cause;
         this.#end(reply, { ...reply, status: isInDoubt ? "unknown" : "failed", error }, thrown);
     }
     #end(wait, last, reason) {
+        if (this.#deliveries.has(keyOf(wait)))
+            this.#courier.onEnd(this.find(wait));
         this.#deliveries.get(keyOf(wait))?.end.abort(reason);
         this.#deliveries.delete(keyOf(wait));
         this.#set(wait, last);
@@ -201,6 +253,7 @@ class Replies {
         for (let failures = 0, isFirst = true; !signal.aborted; isFirst = false) {
             if (courier.connection() === "connecting") {
                 await sleep(FIRST_PAUSE_MS);
+                this.#withdrawIfOverruled(reply);
                 continue;
             }
             if (courier.connection() === "closed" && !isFirst) {
@@ -210,7 +263,11 @@ class Replies {
             }
             const sending = { ...reply, status: "sending" };
             try {
-                await courier.post(reply, signal, () => this.#set(reply, sending));
+                await courier.post(reply, signal, () => {
+                    this.#withdrawIfOverruled(reply);
+                    signal.throwIfAborted();
+                    this.#set(reply, sending);
+                });
                 if (!signal.aborted)
                     this.#end(reply, { ...reply, status: "sent" }, COUNTED);
             }
@@ -260,6 +317,7 @@ export class Conversation {
     /** The keys of the stops that have had no clear answer yet, by their turns. They are repeated whenever the page connects. */
     #owedStops;
     #replies;
+    #lastClicks;
     /** Carries clicks between this browser's tabs, since a tab must not send what the user has overruled in another. */
     #tabs;
     /** Whether `close` has been called. After a mere final error, clicks are still stored and heard. */
@@ -275,8 +333,12 @@ export class Conversation {
         this.#options = options;
         const stored = (kind) => JSON.parse(options.storage?.getItem(`${kind} ${url}`) ?? "[]");
         this.#owedStops = new Map(stored("runnel-stops"));
+        this.#lastClicks = new LastClicks(url);
         this.#replies = new Replies(stored("runnel-replies"), {
             connection: () => this.connection,
+            lastClicks: this.#lastClicks,
+            // After `close`, a newer `Conversation` may be sending the same reply.
+            onEnd: (reply) => this.#isRetired || this.#lastClicks.unmark(reply),
             post: (reply, signal, onLeaving) => this.#postReply(reply, signal, onLeaving),
             onChange: (reply) => {
                 if (reply)
@@ -414,6 +476,7 @@ export class Conversation {
         // After a reload, a reply may be known before its turn is.
         const meant = id ?? seen ?? this.pendingReplies.find(isUndecided)?.id;
         this.#replies.overrule({ id: meant });
+        this.#lastClicks.overrule({ id: meant });
         this.#tellTabs({ click: { id: meant } });
         const key = randomId();
         if (meant !== undefined)
@@ -682,6 +745,15 @@ export class Conversation {
 }
 /** The package is compiled without the DOM's types. Outside a page there is no `document`. */
 const { document } = globalThis;
+/** Gives nothing outside a page, or if the browser refuses, which must not keep a click from being sent. */
+function withSharedStorage(use) {
+    try {
+        return document && use(globalThis.localStorage);
+    }
+    catch {
+        return undefined;
+    }
+}
 /** Over HTTP/1.1 all of a browser's tabs share six connections to a host, so hidden tabs must not keep theirs. */
 function mustYieldConnection(url) {
     if (!document?.hidden)
