@@ -244,6 +244,7 @@ When you add an entry, add one line for it to the list where it belongs.
 - [1362](1362-characters-split-between-appends.md) A character that is split between appends goes out with the message in which it ends.
 - [3542](3542-forgotten-producers.md) A Bloom filter and one epoch fence the producers that a stream has forgotten.
 - [3543](3543-offsets-inside-a-character.md) An offset inside a character carries the bytes that its reader is owed.
+- [3670](3670-commits-inside-a-character.md) A commit covers only the messages that its holder has had whole.
 
 ## Security
 

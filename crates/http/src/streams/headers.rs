@@ -15,6 +15,7 @@ pub const TTL: HeaderName = HeaderName::from_static("stream-ttl");
 pub const EXPIRES_AT: HeaderName = HeaderName::from_static("stream-expires-at");
 pub const ABANDON_AFTER: HeaderName = HeaderName::from_static("stream-abandon-after");
 pub const ABANDONED: HeaderName = HeaderName::from_static("stream-abandoned");
+pub const COMMITTED: HeaderName = HeaderName::from_static("stream-committed");
 pub const PRODUCER_ID: HeaderName = HeaderName::from_static("producer-id");
 pub const PRODUCER_EPOCH: HeaderName = HeaderName::from_static("producer-epoch");
 pub const PRODUCER_SEQ: HeaderName = HeaderName::from_static("producer-seq");

@@ -5,10 +5,13 @@
 //! in whichever mode. In events, an LF that follows a CR is left out too, since that CR has already ended the line.
 //!
 //! What a step needs to know of the text before it is its [`Seam`]. Events look that up in the channel if the offset has none.
+//!
+//! A commit covers only messages of which its holder has had every byte, so no successor is owed anything.
 
 use runnel_client::{Bytes, Channel, Client, Code, Form, Position, Start};
 
 use super::chunk::Chunk;
+use super::offset::Bookmark;
 use super::{json, live};
 use crate::Problem;
 
@@ -64,20 +67,25 @@ impl Seam {
         }
         let mut end = Vec::new();
         for seq in (1..=chunk.after.seq).rev().take(MAX_MESSAGES_BACK) {
-            let start =
-                Start::Next { position: Position::new(chunk.after.life, seq), generation: chunk.generation };
-            let messages = match client.read(channel, start, 1).await {
-                Err(failure) if failure.code() == Code::NotHeld => break,
-                page => page?.messages,
-            };
-            let Some(message) = messages.first() else { break };
-            end = [&message.body[message.body.len().saturating_sub(MAX_BYTES)..], &end].concat();
+            let at = chunk.bookmark(Position::new(chunk.after.life, seq));
+            let Some(body) = body_at(at, client, channel).await? else { break };
+            end = [&body[body.len().saturating_sub(MAX_BYTES)..], &end].concat();
             if end.len() >= MAX_BYTES || end.iter().any(|&byte| !is_continuation(byte)) {
                 break;
             }
         }
         Ok(Seam::at_end_of(&end))
     }
+}
+
+/// `None` if the channel does not have that message.
+async fn body_at(at: Bookmark, client: &Client, channel: &Channel) -> Result<Option<Bytes>, Problem> {
+    let Bookmark { position, generation } = at;
+    let messages = match client.read(channel, Start::Next { position, generation }, 1).await {
+        Err(failure) if matches!(failure.code(), Code::NotHeld | Code::NoSuchChannel) => return Ok(None),
+        page => page?.messages,
+    };
+    Ok(messages.into_iter().find(|it| it.position == position).map(|it| it.body))
 }
 
 /// What a request's offset says that its reader is owed of the messages up to its position.
@@ -95,9 +103,30 @@ impl Owed {
         self.0
     }
 
+    /// What a commit of the offset covers: up to the message before the first of the bytes owed. `at` is the offset's own.
+    pub async fn to_commit(
+        &self,
+        mut at: Bookmark,
+        client: &Client,
+        channel: &Channel,
+    ) -> Result<Bookmark, Problem> {
+        let mut owed = self.0.as_ref().map_or(0, |(_, seam)| seam.0.len());
+        let Position { life, seq: last } = at.position;
+        while owed > 0 && at.position.seq > 0 {
+            if last - at.position.seq == MAX_MESSAGES_BACK as u64 {
+                return Ok(Bookmark { position: Position::new(life, 0), ..at });
+            }
+            // No successor could be given a message that has gone, and the commit itself judges a wrong position.
+            let Some(body) = body_at(at, client, channel).await? else { break };
+            owed = owed.saturating_sub(body.len());
+            at.position.seq -= 1;
+        }
+        Ok(at)
+    }
+
     /// Gives the body and the offset of an answer that is no event. `body` and `offset` are those of the chunk itself.
     ///
-    /// Nothing is held back from a holder, since it commits whole messages, and its successor would not be owed the rest.
+    /// Nothing is held back from a holder, so that it can commit all that it has read.
     pub fn settle(&self, chunk: &Chunk, body: Bytes, offset: &str, is_holder: bool) -> (Bytes, String) {
         if !has_seams(chunk) {
             return (body, offset.to_owned());

@@ -1,8 +1,11 @@
 //! Holding a channel over HTTP: promises 4, 5, 6 and 8 for a holder that has nothing but an offset.
 
+use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
-use runnel_client::{Client, Code, NodeId, TopicChange};
+use http_body_util::BodyExt;
+use runnel_bench::cluster::streams::{Events, Route};
+use runnel_client::{Client, Code, NodeId, Position, TopicChange};
 use serde_json::json;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
@@ -38,6 +41,85 @@ async fn any_node_continues_a_hold_commits_for_it_and_resumes_after_it() {
     assert_eq!((&state["groups"][0]["committed"], &state["last"]), (&json!(position), &json!(position)));
     call(204, http[1], &format!("detach&hold={hold}"));
     assert_eq!(code(get(409, http[2], &format!("offset={second}"))), "HOLD_LOST");
+}
+
+/// Attaches, and gives the bytes of one answer or one step of events, and the offset after it.
+async fn attach_and_read(node: SocketAddr, path: &str, mode: &str) -> (Vec<u8>, String) {
+    let mut connection = Route { address: node, tls: None, http2: false }.connect().await.unwrap();
+    let answer = connection.ask(&format!("GET {path}?{ATTACH}{mode}"), &[], "").await.unwrap();
+    if !mode.ends_with("sse") {
+        let next = answer.headers()["stream-next-offset"].to_str().unwrap().to_owned();
+        return (answer.into_body().collect().await.unwrap().to_bytes().to_vec(), next);
+    }
+    let (mut events, mut text) = (Events::of(answer).await.unwrap(), Vec::new());
+    loop {
+        match in_time("an event", events.next()).await.unwrap().unwrap() {
+            event if event.kind == "data" => text.extend(event.data.bytes()),
+            control => return (text, control.id.trim_end_matches(";closed").into()),
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_commit_inside_a_character_leaves_its_start_to_any_successor() {
+    let (cluster, http) = watched_cluster(1);
+    let client = cluster.client().await;
+    let far = [vec![&b"a"[..], b"\xf0"], vec![b""; 20]].concat();
+    // The messages, which end inside a 🙂, the rest of that, and how many messages a commit covers.
+    type Cut<'a> = (&'a [&'a [u8]], &'a [u8], usize);
+    let cuts: [Cut; 4] = [
+        (&[b"a\xf0"], b"\x9f\x99\x82", 0),
+        (&[b"a", b"b", b"c\xf0\x9f"], b"\x99\x82", 2),
+        (&[b"a", b"\xf0", b"", b"\x9f\x99", b""], b"\x82", 1),
+        (&far, b"\x9f\x99\x82", 0),
+    ];
+    for (cut, (messages, rest, covered)) in cuts.into_iter().enumerate() {
+        for (way, mode) in ["", "&live=long-poll", "&live=sse"].into_iter().enumerate() {
+            let name = format!("text-{cut}-{way}");
+            let path = format!("/v1/topics/default/{name}");
+            expect(201, http[0], &format!("PUT {path}"), &[("Content-Type", "text/plain")], "");
+            for message in messages {
+                client.send(&name[..], message.to_vec()).await.unwrap();
+            }
+            let (_, offset) = attach_and_read(http[0], &path, "&live=sse").await;
+            let [position, hold, _] = offset.split('.').collect::<Vec<_>>()[..] else { panic!("{offset}") };
+            let owed = offset.split_once('~').unwrap().1;
+            let (status, call) = match way {
+                0 => (204, format!("commit&offset={offset}")),
+                1 => (204, format!("commit&hold={hold}&position={position}~{owed}")),
+                _ => (200, format!("suspend&for=1&commit=true&offset={offset}")),
+            };
+            let answer = expect(status, http[0], &format!("POST {path}?call={call}"), &[], "");
+            client.send(&name[..], rest.to_vec()).await.unwrap();
+            client.resume(&name[..]).await.unwrap();
+
+            let (text, _) = attach_and_read(http[0], &path, mode).await;
+            assert_eq!(text, [&messages[covered..].concat(), rest].concat(), "{name}");
+            let committed = Position::new(position.parse::<Position>().unwrap().life, covered as u64);
+            assert_eq!(answer.header("stream-committed"), Some(&committed.to_string()[..]), "{name}");
+            let late = expect(409, http[0], &format!("POST {path}?call={call}"), &[], "");
+            assert_eq!(code(late), "DISPLACED");
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_text_that_is_closed_inside_a_character_is_committed_to_its_end() {
+    let (cluster, http) = watched_cluster(1);
+    let client = cluster.client().await;
+    expect(201, http[0], &format!("PUT {CHAT}"), &[("Content-Type", "text/plain")], "");
+    client.send("chat", &b"a\xf0"[..]).await.unwrap();
+    let (_, inside) = attach_and_read(http[0], CHAT, "&live=sse").await;
+    expect(204, http[0], &format!("POST {CHAT}"), &[("Stream-Closed", "true")], "");
+    call(204, http[0], &format!("commit&offset={inside}"));
+    assert_eq!(group(&client, "chat").await.unread, 1);
+
+    let (rest, end) = attach_and_read(http[0], CHAT, &format!("&offset={inside}")).await;
+    assert_eq!(rest, b"\xf0");
+    call(204, http[0], &format!("commit&offset={end}"));
+    call(204, http[0], &format!("commit&offset={inside}"));
+    assert_eq!(group(&client, "chat").await.unread, 0);
+    assert_eq!(attach_and_read(http[0], CHAT, "").await.0, b"");
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -4,7 +4,7 @@ use std::time::{Duration, SystemTime};
 
 use axum::Json;
 use axum::body::Body;
-use axum::http::{Method, StatusCode, header};
+use axum::http::{HeaderName, HeaderValue, Method, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use runnel_auth::Action;
 use runnel_client::protocol::Suspension;
@@ -14,6 +14,7 @@ use super::{hold, shapes};
 use crate::Problem;
 use crate::streams::asked::Asked;
 use crate::streams::offset::Bookmark;
+use crate::streams::seam::Owed;
 use crate::streams::{Streams, body, headers};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -71,13 +72,18 @@ pub async fn make_call(
             return Err(Problem::bad_request("an attach begins a hold, and names none"));
         }
         (Call::Commit, Some((token, position))) => {
-            let Bookmark { position, generation } = to_commit(position)?;
-            lease(token)?.in_generation(generation).commit(position).await?
+            let commit = to_commit(client, asked, position).await?;
+            lease(token)?.in_generation(commit.generation).commit(commit.position).await?;
+            return Ok((StatusCode::NO_CONTENT, committed(commit)).into_response());
         }
         (Call::Suspend, Some((token, position))) => {
-            let commit = asked.flag("commit")?.then(|| to_commit(position)).transpose()?;
+            let commit = match asked.flag("commit")? {
+                true => Some(to_commit(client, asked, position).await?),
+                false => None,
+            };
             let lease = lease(token)?.in_generation(commit.map_or(0, |it| it.generation));
-            return Ok(paused(lease.suspend(suspension(asked)?, commit.map(|it| it.position)).await?));
+            let answer = paused(lease.suspend(suspension(asked)?, commit.map(|it| it.position)).await?);
+            return Ok((commit.map(committed), answer).into_response());
         }
         (Call::Suspend, None) => return suspend_as_operator(client, asked).await.map(paused),
         (Call::Resume, Some((token, _))) => lease(token)?.resume().await?,
@@ -117,8 +123,14 @@ fn suspension(asked: &Asked) -> Result<Suspension, Problem> {
     })
 }
 
-fn to_commit(position: Option<Bookmark>) -> Result<Bookmark, Problem> {
-    position.ok_or_else(|| Problem::bad_request("to commit with `hold`, give `position`"))
+async fn to_commit(client: &Client, asked: &Asked, named: Option<Bookmark>) -> Result<Bookmark, Problem> {
+    let named = named.ok_or_else(|| Problem::bad_request("to commit with `hold`, give `position`"))?;
+    let owed = Owed::of(asked.parameter("offset")?.or(asked.parameter("position")?));
+    owed.to_commit(named, client, &hold::channel(asked, Action::Consume)?).await
+}
+
+fn committed(commit: Bookmark) -> [(HeaderName, HeaderValue); 1] {
+    [(headers::COMMITTED, headers::value(commit.position))]
 }
 
 fn no_hold() -> Problem {
