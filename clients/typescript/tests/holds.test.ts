@@ -140,6 +140,8 @@ function offer(name: string, shard = 1, member = 1n): EventKind {
       channel: Buffer.from(name),
       token: 3n,
       offer: 5n,
+      deaths: 0,
+      isCrashLooping: false,
     },
   };
 }
