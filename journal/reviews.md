@@ -35,3 +35,4 @@
 - [3610](3610-drains-or-back-offs.md) Drains delay innocent turns for minutes, and back-offs alone starve a job among many poison messages. A short isolation mends that.
 - [3641](3641-breaking-the-gate-and-the-life-cycle.md) The gate of formats held, but a rolled-back disk served before it had its stamp. The life cycle matches 34fe1255's.
 - [3620](3620-breaking-the-clocks.md) The rule of most members' clocks held. The judge missed a member, a reboot moves `active_at`, and a fast clock pruned young backups.
+- [3660](3660-the-check-of-deaths-restores-and-clocks.md) The promises held after the changes to deaths, restores and clocks. A restart during a leap, beside a drifting clock, dates messages a second early.
