@@ -21,6 +21,8 @@ struct Node {
 impl Node {
     fn new(rate: u64) -> Node {
         let mut node = Node { clock: Clock::default(), elapsed: 0, rate };
+        // It hears every member, so most of those that it hears are most of all. `Walls` has tests of its own.
+        node.clock.walls.have_most_leapt = true;
         node.run(100, 0, &[(0, Trust::Right); 2]);
         node
     }
@@ -407,10 +409,14 @@ fn a_blurred_reading_does_not_let_a_drifted_clock_lengthen_spans() {
 }
 
 #[test]
-fn a_peer_that_has_already_followed_a_leap_still_counts_for_it() {
+fn a_node_follows_a_peer_that_has_already_followed_a_leap_and_ignores_one_that_has_not() {
     let mut node = Node::new(100);
     node.run(TEN_MINUTES + 1_000, HOUR, &[(0, Trust::Right); 2]);
-    node.run(STEP, HOUR, &[(HOUR, Trust::Right), (0, Trust::Right)]);
+    let (behind, leapt) = (DAY + node.elapsed, DAY + node.elapsed + HOUR as u64);
+    assert!(node.clock.hear_records(0, leapt));
+    assert!(node.clock.is_before_leap(behind) && !node.clock.is_before_leap(leapt));
+    node.clock.follow_peer(leapt, leapt, node.now());
+    node.run(STEP, HOUR, &[(HOUR, Trust::Right)]);
     assert_eq!(node.errors(), (HOUR, HOUR));
 }
 

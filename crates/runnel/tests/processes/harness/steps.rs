@@ -42,10 +42,12 @@ pub async fn assert_nothing_delivered(hold: &mut Hold) {
     }
 }
 
-/// Commits as a holder that comes and goes.
+/// Commits as a holder that comes and goes. The position is of the channel's present generation.
 pub async fn commit(client: &Client, channel: impl Into<Channel>, position: Position) {
+    let channel = channel.into();
+    let generation = client.inspect(&channel).await.unwrap().generation;
     let hold = client.attach(channel).await.unwrap();
-    hold.commit(position).await.unwrap();
+    hold.commit_stored(position, generation).await.unwrap();
     hold.detach().await.unwrap();
 }
 
