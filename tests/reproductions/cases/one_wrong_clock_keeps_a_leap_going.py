@@ -1,6 +1,7 @@
 """Node 3 is down. The clocks leap back an hour for 2 s, and only node 1's stays there. A channel is then suspended until 3 s from now.
 
-B6, C80, C81: most clocks are right, so it must end on time. CONTROL=1 lets only node 1's clock leap.
+B6: only one member's clock is heard to reach that time, so it must not end yet. It must end once node 3 is back, although node 1's clock
+stays wrong. CONTROL=1 lets only node 1's clock leap.
 """
 
 import asyncio
@@ -27,11 +28,15 @@ async def main() -> None:
     mend()
     await asyncio.sleep(5)
     await client.suspend("job", datetime.now(UTC) + timedelta(seconds=3))
+    delivery = asyncio.ensure_future((await client.attach("job")).next())
+    if (await asyncio.wait([delivery], timeout=8))[0]:
+        judge(False, "The message came although only one of three clocks had reached the resume time.")
+    await asyncio.to_thread(cluster.start, 3)
     try:
-        await asyncio.wait_for((await client.attach("job")).next(), 23)
+        await asyncio.wait_for(delivery, 20)
     except TimeoutError:
-        judge(False, "Nothing came in 20 s after the resume time.")
-    judge(True, "The message came.")
+        judge(False, "Nothing came in 20 s after most clocks had reached the resume time.")
+    judge(True, "The message came once node 3 was back.")
 
 
 asyncio.run(main())
