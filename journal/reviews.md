@@ -36,3 +36,4 @@
 - [3641](3641-breaking-the-gate-and-the-life-cycle.md) The gate of formats held, but a rolled-back disk served before it had its stamp. The life cycle matches 34fe1255's.
 - [3620](3620-breaking-the-clocks.md) The rule of most members' clocks held. The judge missed a member, a reboot moves `active_at`, and a fast clock pruned young backups.
 - [3660](3660-the-check-of-deaths-restores-and-clocks.md) The promises held after the changes to deaths, restores and clocks. A restart during a leap, beside a drifting clock, dates messages a second early.
+- [3690](3690-three-guesses-replaced.md) What replacing the guesses about restores, clocks and deaths has closed, cost and left.
