@@ -215,6 +215,18 @@ mod tests {
     }
 
     #[test]
+    fn most_have_leapt_only_if_most_members_are_out_in_one_direction() {
+        for (members, second, have_most_leapt) in [(3, 9_000, true), (5, 9_000, false), (3, -9_000, false)] {
+            let (mut walls, now) = (Walls::default(), at(10_000));
+            let word = WallError { node: 2, version: 1, millis: second, age_millis: Some(0) };
+            walls.measure(ME, 9_000, 1, None, now);
+            walls.hear(NodeId(2), &[word], false, now, now);
+            walls.count(members, now);
+            assert_eq!(walls.have_most_leapt, have_most_leapt);
+        }
+    }
+
+    #[test]
     fn a_word_that_is_passed_on_keeps_its_age() {
         let mut walls = Walls::default();
         let word = |node, age| WallError { node, version: 0, millis: 0, age_millis: Some(age) };
