@@ -91,6 +91,8 @@ pub struct Witnessing {
     excuse: Excuse,
     /// The excuse has changed, and must go into the log in this turn.
     pub must_note_excuse: bool,
+    /// The first mark of this run whose batch has the excuse's present stage.
+    excuse_since: Mark,
     /// The disk has no replicas and no excuse, so it has nothing to be wrong about.
     blank: bool,
     /// An operator has vouched for the disk in this run.
@@ -160,6 +162,7 @@ impl Witnessing {
             blank: !has_replicas && excuse.stage == Stage::None,
             excuse,
             must_note_excuse: false,
+            excuse_since: Mark::default(),
             is_vouched_for: false,
             is_proven: false,
             at_start,
@@ -440,6 +443,12 @@ impl Witnessing {
         &self.excuse
     }
 
+    /// The witnesses without which this node could start again if it crashed now.
+    pub fn dispensable(&self) -> &[NodeId] {
+        let is_durable = self.excuse.stage == Stage::Granted && self.witnessed >= self.excuse_since;
+        if is_durable { &self.excuse.witnesses } else { &[] }
+    }
+
     /// Whether a copy of this disk may be able to start without asking `node`.
     pub fn has_excused(&self, node: NodeId) -> bool {
         !matches!(self.excuse.stage, Stage::None | Stage::Pledged(_)) && self.excuse.witnesses.contains(&node)
@@ -487,7 +496,7 @@ impl Witnessing {
             Stage::Pledged(_) | Stage::Granted | Stage::Recalled(_) => return,
         };
         tracing::info!(witnesses = ?self.excuse.witnesses, stage = ?self.excuse.stage, "excusing absent witnesses");
-        (self.mark, self.must_note_excuse) = (next_mark, true);
+        (self.mark, self.excuse_since, self.must_note_excuse) = (next_mark, next_mark, true);
     }
 
     fn drop_excuse(&mut self) {
@@ -575,6 +584,35 @@ mod tests {
             next.succeed(Witnessing::new(mark, true, excuse, BTreeMap::new()).proof(mark)).unwrap();
             assert_eq!(next.has_excused(NodeId(2)), is_bound);
         }
+    }
+
+    #[test]
+    fn a_witness_is_dispensable_only_once_its_excuse_is_granted_on_the_disk() {
+        let cluster = crate::control::found(1, vec![Member::default(); 3], 1);
+        let mut witnessing =
+            Witnessing::new(Mark { run: 1, writes: 9 }, true, Excuse::default(), BTreeMap::new());
+        witnessing.follow(&cluster, NodeId(1));
+        witnessing.begin(cluster.version);
+        let record = |witnessing: &mut Witnessing| {
+            let mark = witnessing.mark;
+            witnessing.synced(mark, Instant::ZERO);
+            witnessing.disk_record(NodeId(2), mark, mark, Some(Answer::Sound)).unwrap();
+        };
+        record(&mut witnessing);
+        let patience = Duration::from_secs(7);
+        let later = Instant::ZERO + patience;
+        witnessing.review_excuse(Instant::ZERO, patience);
+        witnessing.answered(NodeId(2), later);
+
+        witnessing.review_excuse(later, patience);
+        record(&mut witnessing);
+        assert!(
+            matches!(witnessing.excuse().stage, Stage::Pledged(_)) && witnessing.dispensable().is_empty()
+        );
+        witnessing.review_excuse(later, patience);
+        assert!(witnessing.excuse().stage == Stage::Granted && witnessing.dispensable().is_empty());
+        record(&mut witnessing);
+        assert_eq!(witnessing.dispensable(), [NodeId(3)]);
     }
 
     #[test]

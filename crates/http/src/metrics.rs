@@ -124,7 +124,16 @@ const SIZES: &[(&str, &str, &str)] = &[
         "lacking_witnesses",
         "Disk witnesses for lack of which this node confirms no writes.",
     ),
-    ("excused_witnesses", "excused_witnesses", "Absent disk witnesses without which this node can restart."),
+    (
+        "excused_witnesses",
+        "excused_witnesses",
+        "Absent disk witnesses that this node has excused or is excusing.",
+    ),
+    (
+        "dispensable_witnesses",
+        "dispensable_witnesses",
+        "Absent disk witnesses without which this node can restart.",
+    ),
     ("cache_bytes", "cached_bytes", "Memory taken by cached channels."),
     ("session_bytes", "session_bytes", "Memory taken by sessions and the outcomes that they remember."),
     ("segment_bytes", "held_segment_bytes", "Disk taken by the log."),

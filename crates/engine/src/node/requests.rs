@@ -429,6 +429,7 @@ impl Node {
             ("clock_error_seconds", self.view.clock.leap_millis().unsigned_abs().div_ceil(1_000)),
             ("lacking_witnesses", lacking.len() as u64),
             ("excused_witnesses", self.excused_witnesses() as u64),
+            ("dispensable_witnesses", self.witnessing.dispensable().len() as u64),
             ("repairing_replicas", sum(|replica| replica.is_repairing().into())),
             ("missing_messages", self.workers.shards().map(Shard::missing_messages).sum()),
             ("replicas_without_room", without_room as u64),

@@ -171,8 +171,8 @@ async fn with_one_of_three_away_for_long_the_others_restart_unaided() {
     let mut ledger = Ledger::new(&client, "chat").await;
     cluster.kill(away).unwrap();
     for node in running {
-        until("the absent witness is excused", async || cluster.status(node).await.has_excused_witnesses())
-            .await;
+        let is_excused = async || cluster.status(node).await.counters["dispensable_witnesses"] == 1;
+        until("the absent witness is excused", is_excused).await;
     }
     for node in running {
         ledger.write(&client).await;
