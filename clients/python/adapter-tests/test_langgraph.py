@@ -236,7 +236,6 @@ async def test_an_agent_s_middleware_keeps_its_private_state(turns: Turns) -> No
     assert model.prompts == [["a"], ["a", "re a", "b"]]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a known graph's own checkpoint is copied")
 @pytest.mark.parametrize("is_wrapped", [False, True])
 async def test_a_subgraph_or_a_wrapped_graph_keeps_its_private_state(turns: Turns, is_wrapped: bool) -> None:
     def wrapped(turn: Any) -> Any:

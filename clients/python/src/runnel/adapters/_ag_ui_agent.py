@@ -23,7 +23,7 @@ from ..turns._attempt import DEFAULT_WAIT, Restart, log
 from . import _content, _parts
 from ._ag_ui_reader import MESSAGE, Reader, for_answer
 from ._ag_ui_state import Audience, Json, State
-from ._langgraph import Graph
+from ._langgraph import GraphRun
 from ._runs import Run
 
 Agent = Callable[[RunAgentInput], AsyncIterator[BaseEvent]]
@@ -63,8 +63,8 @@ async def run(
             if not (interrupts := turn.steps[step]["interrupts"]):
                 return
             thread.resume = [
-                await _resolve(turn, f"interrupt-{own.prefix}{number}-{index}", interrupt, approval_timeout)
-                for index, interrupt in enumerate(interrupts, 1)
+                await _resolve(turn, wait, interrupt, approval_timeout)
+                for wait, interrupt in zip(_waits_after(turn, step), interrupts, strict=True)
             ]
 
 
@@ -82,7 +82,7 @@ class _Thread:
         first = {"checkpoint": {"thread_id": turn.conversation}} if turn.history else {}
         last: Json = [first, *(part for part in kept if part.get("name") == name)][-1]
         self._state: Any = last.get("result")
-        self._graph, self._checkpoint = Graph.behind(agent), last.get("checkpoint")
+        self._checkpoint = last.get("checkpoint")
         self.resume: list[Json] = []
 
     async def run(self, step: str) -> AsyncGenerator[Part, None]:
@@ -120,8 +120,9 @@ class _Thread:
         turn, has_given_failed_parts = self._turn, False
         while True:
             request, state = self._request(step), State(self._state, self._audience)
-            reader = Reader(turn, request, self._parts, state, self._messages)
-            events = self._start(request)
+            graph = GraphRun(None if self._id else self._checkpoint)
+            reader = Reader(turn, request, self._parts, state, self._messages, graph.unfinished)
+            events = graph.events(self._agent, request)
             try:
                 if self._may_differ_from_pages():
                     for part in reader.take(StateSnapshotEvent(snapshot=self._state)):
@@ -140,8 +141,7 @@ class _Thread:
                 has_given_failed_parts = bool(reader.parts)
                 log.warning("an agent has failed, and is run again without earlier images", exc_info=True)
             finally:
-                if close := getattr(events, "aclose", None):
-                    await close()
+                await events.aclose()
         for part in reader.end():
             yield part
         if reader.interrupts is None:
@@ -150,21 +150,13 @@ class _Thread:
             "interrupts": reader.interrupts,
             "thread": request["threadId"],
             "media": self._has_earlier_media,
+            **await graph.end(),
         }
-        if self._graph:
-            stored["checkpoint"] = await self._graph.last_checkpoint(request["threadId"])
         if (kept := state.to_keep) is not None:
             stored["state"] = await _store_ahead(turn, f"{step}-state", kept)
         await _store_run(turn, step, reader.parts, stored)
         if turn._attempt and (has_given_failed_parts or reader.has_given_wrong_parts()):
             raise Restart
-
-    def _start(self, request: Json) -> AsyncIterator[BaseEvent]:
-        # The agent may change what it is given.
-        input = RunAgentInput.model_validate(json.loads(json.dumps(request)))
-        return (
-            self._graph.run(input, self._checkpoint) if self._graph and not self._id else self._agent(input)
-        )
 
     def _may_differ_from_pages(self) -> bool:
         """Pages have had the changes of state of a run that was cut short, and the agent goes on without."""
@@ -217,10 +209,20 @@ async def _store_run(turn: Turn, name: str, parts: list[Part], stored: dict[str,
 
 
 def _stored_parts(turn: Turn, name: str) -> list[Part]:
+    """Once the run can be resumed, it lacks the messages that the agent will then write again."""
     stored = turn.steps[name]
-    if "parts" in stored:
-        return list(stored["parts"])
-    return list(json.loads("".join(turn.steps[piece] for piece in stored["pieces"])))
+    pieces = (turn.steps[piece] for piece in stored.get("pieces", []))
+    parts: list[Part] = stored["parts"] if "parts" in stored else json.loads("".join(pieces))
+    waits = _waits_after(turn, name)
+    repeats = stored.get("repeats", []) if waits and all(it in turn.replies for it in waits) else []
+    made = {part["id"] for part in parts if part["type"] == "tool_result"}
+    return [part for part in parts if part.get(MESSAGE) not in repeats or part.get("id") in made]
+
+
+def _waits_after(turn: Turn, step: str) -> list[str]:
+    """The name of a wait for each of a stored run's interrupts."""
+    count = len(turn.steps[step]["interrupts"])
+    return [f"interrupt-{step.removeprefix('run-')}-{index}" for index in range(1, count + 1)]
 
 
 async def _resolve(turn: Turn, name: str, interrupt: dict[str, Any], timeout: Duration) -> dict[str, Any]:

@@ -7,7 +7,7 @@ parts that it has given out, and `parts`, which is what the run has come to, as 
 from __future__ import annotations
 
 import itertools
-from collections.abc import Iterable, Iterator
+from collections.abc import Container, Iterable, Iterator
 from typing import Any
 
 from ag_ui.core import BaseEvent
@@ -31,13 +31,22 @@ def for_answer(parts: Iterable[Part], messages: Messages) -> Iterator[Part]:
 
 
 class Reader:
-    """`request` is what the agent was given, and `before` has the parts of the runs that this one resumes."""
+    """`request` is what the agent was given, and `before` has the parts of the runs that this one resumes.
+
+    A snapshot does not erase the messages whose ids are in `unfinished` at that time.
+    """
 
     def __init__(
-        self, turn: Turn, request: Json, before: list[Part], state: State, messages: Messages
+        self,
+        turn: Turn,
+        request: Json,
+        before: list[Part],
+        state: State,
+        messages: Messages,
+        unfinished: Container[str],
     ) -> None:
         self._turn, self._request, self._before = turn, request, before
-        self._state, self._messages = state, messages
+        self._state, self._messages, self._unfinished = state, messages, unfinished
         self.parts: list[Part] = []
         # None until the run has finished.
         self.interrupts: list[Json] | None = None
@@ -218,7 +227,11 @@ class Reader:
                 taken = max(taken, index + 1)
                 part.update({name: value for name, value in listed[index].items() if name != "result"})
             elif has_text and part["type"] == "text" and ("text", part[MESSAGE]) not in self._open:
-                continue
+                if part[MESSAGE] not in self._unfinished:
+                    continue
+                # The snapshot's other messages are of nodes that have finished, so they come first.
+                merged += (listed[it] for it in range(taken, len(listed)) if it not in matches)
+                taken = len(listed)
             merged.append(part)
         new = [listed[index] for index in range(taken, len(listed)) if index not in matches]
         self.parts = merged + new

@@ -1,68 +1,185 @@
-"""Carries a LangGraph graph's state from one answer's thread to the next.
+"""Gives a turn what LangGraph's AG-UI adapter leaves out of its events, whatever is wrapped around that.
 
-AG-UI's `state` can't do that. It has only the keys of the graph's output schema, as JSON, and it goes back in
-through the input schema and the reducers. So a turn names its checkpoint, and the next begins with a copy.
+- AG-UI's `state` has only the keys of the graph's output schema, as JSON, and it goes back in through the
+  input schema and the reducers. So each thread begins with copies of the last answer's checkpoints.
+- A node that was interrupted runs again from its beginning, and says everything again.
+- A tool's images are reported as text.
+
+An agent is any function, so its graph can't be looked up. `LangGraphAgent.prepare_stream` is wrapped instead,
+and acts as before in every run that is not a turn's (journal 3720).
 """
 
 from __future__ import annotations
 
 import contextlib
-from collections.abc import AsyncGenerator
+import functools
+import json
+from collections.abc import AsyncGenerator, AsyncIterator, Callable
 from typing import Any
 
-from ag_ui.core import BaseEvent, RunAgentInput, StateSnapshotEvent
+from ag_ui.core import (
+    BaseEvent,
+    MessagesSnapshotEvent,
+    RunAgentInput,
+    StateSnapshotEvent,
+    ToolCallResultEvent,
+)
 
-from ..turns._attempt import log
-from ._ag_ui_state import MESSAGES, Json
+from ._ag_ui_state import Json
+from ._langgraph_remote import RemoteGraph
+from ._langgraph_threads import Ending, Thread
+
+# The runs in progress, by their threads' ids and by their own, since a wrapper may change either.
+_runs: dict[str, GraphRun] = {}
 
 
-class Graph:
-    """The graph of a `LangGraphAgent`. A checkpoint is named as in LangGraph's `configurable`."""
+class GraphRun:
+    """One run of any agent. It changes nothing unless that has a `LangGraphAgent` make the run."""
 
-    def __init__(self, agent: Any) -> None:
-        self._run, self._graph, self._config = agent, agent.__self__.graph, agent.__self__.config or {}
+    def __init__(self, earlier: Json | None) -> None:
+        """`earlier` names the checkpoints to begin from. A run that resumes has none."""
+        self._earlier = earlier
+        self._thread: Thread | None = None
+        # The state that the agent was given, and whether the thread has begun with the whole of that.
+        self._state: Json = {}
+        self._is_copy = False
+        self._earlier_messages: set[str] = set()
+        # The path of the task that has streamed each message, by the message's id.
+        self._tasks: dict[str, str] = {}
+        # The content of each tool's result, by the call's id.
+        self._results: dict[str, Any] = {}
+        # The ids of the messages whose nodes wait at an interrupt. The graph's state does not have them yet.
+        self.unfinished: set[str] = set()
 
-    @classmethod
-    def behind(cls, agent: Any) -> Graph | None:
-        kinds = type(getattr(agent, "__self__", None)).__mro__
-        return cls(agent) if any(it.__module__ == "ag_ui_langgraph.agent" for it in kinds) else None
+    async def events(
+        self, agent: Callable[[RunAgentInput], AsyncIterator[BaseEvent]], request: Json
+    ) -> AsyncGenerator[BaseEvent, None]:
+        # The agent may change what it is given.
+        input = RunAgentInput.model_validate(json.loads(json.dumps(request)))
+        self._state = request["state"] if isinstance(request["state"], dict) else {}
+        self._earlier_messages = {it["id"] for it in request["messages"]}
+        _runs.update(dict.fromkeys(ids := (input.thread_id, input.run_id), self))
+        events, remote = None, RemoteGraph(request["threadId"], self._state)
+        try:
+            async for event in (events := agent(input)):
+                if self._thread is None:
+                    remote.check(event)
+                yield await self._mended(event) if self._thread else event
+        finally:
+            for id in ids:
+                if _runs.get(id) is self:
+                    del _runs[id]
+            if close := getattr(events, "aclose", None):
+                await close()
 
-    async def run(self, input: RunAgentInput, earlier: Json | None) -> AsyncGenerator[BaseEvent, None]:
-        """Runs the agent in a new thread that has the state of `earlier`, and none of its messages."""
-        known: Json = {}
-        if earlier and await self._copy(earlier, input.thread_id):
-            known, input.state = input.state or {}, None
-        async with contextlib.aclosing(self._run(input)) as events:
-            async for event in events:
-                # Before the run's end, a snapshot has only what the input and the nodes have given.
-                if isinstance(event, StateSnapshotEvent):
-                    event.snapshot = known | event.snapshot
+    async def end(self) -> Json:
+        """Gives the `checkpoint` for the next answer, and the ids of the messages that a resume `repeats`."""
+        if self._thread is None:
+            return {}
+        checkpoint, ending = await self._thread.end()
+        repeats = self._repeats(ending) if ending else []
+        return {"checkpoint": checkpoint} | ({"repeats": repeats} if repeats else {})
+
+    def _repeats(self, ending: Ending) -> list[str]:
+        return [id for id, task in self._tasks.items() if ending.will_repeat(task)]
+
+    async def prepare(self, original: Any, agent: Any, input: RunAgentInput, state: Any, config: Json) -> Any:
+        self._thread = Thread(agent.graph, config)
+        input = input.model_copy(update={"messages": [*map(_for_langchain, input.messages)]})
+        # A wrapper may have chosen a thread of its own, which has its state already.
+        if self._earlier and state.created_at is None:
+            history = utils.agui_messages_to_langchain(input.messages[:-1])
+            if await self._thread.begin_from(self._earlier, history):
+                self._is_copy, state = True, await agent.graph.aget_state(config)
+                given = (input.state or {}).items()
+                input.state = {key: value for key, value in given if (key, value) not in self._state.items()}
+        prepared = await original(agent, input, state, config)
+        if prepared["stream"] is not None:
+            prepared["stream"] = self._observed(prepared["stream"])
+        return prepared
+
+    async def _observed(self, stream: AsyncGenerator[Json, None]) -> AsyncGenerator[Json, None]:
+        async with contextlib.aclosing(stream):
+            async for event in stream:
+                task = event.get("metadata", {}).get("langgraph_checkpoint_ns", "")
+                match event:
+                    case {"event": "on_chat_model_stream", "data": {"chunk": chunk}}:
+                        self._tasks[getattr(chunk, "id", "")] = task
+                    case {"name": "manually_emit_message", "data": {"message_id": str(id)}}:
+                        self._tasks[id] = task
+                    case {"event": "on_tool_end", "data": {"output": output}}:
+                        update = getattr(output, "update", None)
+                        found = update.get("messages") if isinstance(update, dict) else output
+                        for message in found if isinstance(found, list) else [found]:
+                            if call := getattr(message, "tool_call_id", None):
+                                self._results[call] = getattr(message, "content", None)
                 yield event
 
-    async def last_checkpoint(self, thread: str) -> Json:
-        state = await self._graph.aget_state(self._config_of({"thread_id": thread}))
-        return {"thread_id": thread, "checkpoint_id": state.config["configurable"].get("checkpoint_id")}
+    async def _mended(self, event: BaseEvent) -> BaseEvent:
+        """A result that a wrapper has changed stays as it is."""
+        if isinstance(event, StateSnapshotEvent) and self._is_copy:
+            # Before the run's end, a snapshot has only what the input and the nodes have given.
+            event.snapshot = self._state | event.snapshot
+        elif isinstance(event, ToolCallResultEvent):
+            _restore(event, self._results.get(event.tool_call_id), utils.normalize_tool_content)
+        elif isinstance(event, MessagesSnapshotEvent) and self._thread:
+            if self._tasks.keys() - {it.id for it in event.messages} and await self._thread.is_interrupted():
+                self.unfinished.update(self._repeats(await self._thread.ending()))
+            # A node may add a result without calling a tool.
+            results = (
+                it for it in event.messages if it.role == "tool" and it.tool_call_id not in self._results
+            )
+            if unseen := [it for it in results if it.id not in self._earlier_messages]:
+                contents = {it.id: it.content for it in await self._thread.messages()}
+                for message in unseen:
+                    _restore(message, contents.get(message.id), _as_in_snapshot)
+        return event
 
-    async def _copy(self, checkpoint: Json, thread: str) -> bool:
-        saver, source = self._graph.checkpointer, self._config_of(checkpoint)
-        if (saved := await saver.aget_tuple(source)) is None:
-            if "checkpoint_id" in checkpoint:
-                log.warning("LangGraph has lost the checkpoint %s, and the graph's private state", checkpoint)
-            return False
-        state = await self._graph.aget_state(source)
-        values = {key: value for key, value in state.values.items() if key != MESSAGES}
-        versions = dict.fromkeys(values, saver.get_next_version(None, None))
-        # It has none of the channels that start nodes, so a stopped run does not go on.
-        copy = saved.checkpoint | {
-            "channel_values": values,
-            "channel_versions": versions,
-            "versions_seen": {},
-            "updated_channels": None,
-        }
-        metadata = {"source": "fork", "step": -1, "parents": {}}
-        await saver.aput(self._config_of({"thread_id": thread}), copy, metadata, versions)
-        return True
 
-    def _config_of(self, checkpoint: Json) -> Json:
-        own = self._config.get("configurable", {})
-        return {**self._config, "configurable": {"checkpoint_ns": "", **own, **checkpoint}}
+def _restore(result: Any, content: Any, as_text: Callable[[Any], str]) -> None:
+    if isinstance(content, list) and result.content == as_text(content):
+        items = utils.convert_langchain_multimodal_to_agui([*map(_standard_block, content)])
+        if any(it.type != "text" for it in items):
+            result.content = items
+
+
+def _standard_block(block: Any) -> Any:
+    """LangGraph's adapter knows neither Anthropic's own form of an image, nor blocks of other data."""
+    match block:
+        case {"source": {"type": "base64", "media_type": str(mime), "data": str(data)}}:
+            kind = "image" if mime.startswith("image/") else "file"
+            return {"type": kind, "base64": data, "mime_type": mime}
+        case {"type": "image", "source": {"type": "url", "url": str(url)}}:
+            return {"type": "image", "url": url}
+        case {"type": "image" | "audio" | "video" | "file"} if block.keys() & {"base64", "data", "url"}:
+            return block
+        case {"type": "text" | "image_url"}:
+            return block
+    return utils.normalize_tool_content([block])
+
+
+def _as_in_snapshot(content: Any) -> str:
+    return str(utils.stringify_if_needed(utils.resolve_message_content(content)))
+
+
+def _for_langchain(message: Any) -> Any:
+    """LangGraph's adapter converts the content of a user's message, but passes a result's on as it is."""
+    if message.role != "tool" or isinstance(message.content, str):
+        return message
+    return message.model_copy(update={"content": utils.convert_agui_multimodal_to_langchain(message.content)})
+
+
+def _wrap(original: Any) -> Any:
+    @functools.wraps(original)
+    async def prepare_stream(self: Any, input: RunAgentInput, agent_state: Any, config: Json) -> Any:
+        if run := _runs.get(input.thread_id) or _runs.get(input.run_id):
+            return await run.prepare(original, self, input, agent_state, config)
+        return await original(self, input, agent_state, config)
+
+    return prepare_stream
+
+
+with contextlib.suppress(ImportError):
+    from ag_ui_langgraph import LangGraphAgent, utils  # type: ignore[import-untyped]
+
+    LangGraphAgent.prepare_stream = _wrap(LangGraphAgent.prepare_stream)
