@@ -204,6 +204,8 @@ When you add an entry, add one line for it to the list where it belongs.
 - [3500](3500-what-readers-see-of-an-agent-s-events.md) Readers see only the state and events of an AG-UI agent that the application names.
 - [3501](3501-each-answer-has-its-own-thread.md) Each answer of an AG-UI agent has its own thread, and a snapshot can correct it.
 - [3640](3640-a-graph-s-state-between-threads.md) A LangGraph thread begins with a copy of the last answer's checkpoint.
+- [3720](3720-a-graph-behind-any-wrapper.md) A graph is found behind any wrapper, its subgraphs keep their memories, and a node that runs again is heard once.
+- [3721](3721-an-ag-ui-run-and-a-back-off.md) An AG-UI run ends with an error when its conversation backs off for over a minute.
 - [3502](3502-adapters-that-refuse-to-guess.md) A run needs a name, a page's state is stored, and the Claude store names a session that it cannot list.
 - [1941](1941-turns-in-any-language.md) A command hosts turns for a handler that speaks lines of JSON over HTTP.
 - [1942](1942-watching-turns.md) Metrics and traces of turns, and how a backlog is found beside suspended channels.

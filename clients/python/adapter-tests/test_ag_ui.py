@@ -6,6 +6,7 @@ import asyncio
 import contextlib
 import itertools
 import json
+import time
 import uuid
 from collections.abc import AsyncIterator
 from functools import partial
@@ -117,6 +118,47 @@ async def test_a_takeover_and_a_repeated_run_double_nothing(turns: Turns, page: 
     assert (await page.gets("STATE_SNAPSHOT"))["snapshot"] == {"n": 2}
     assert await page.messages() == expected
     assert len(await turns.read("c")) == 2
+
+
+async def test_a_long_back_off_ends_a_run_and_a_postponement_does_not(
+    client: runnel.Client, turns: Turns, page: FrontEnd
+) -> None:
+    async def answer(turn: Turn) -> AsyncIterator[str]:
+        yield "Well"
+        if turn.content == "later":
+            raise Postpone(3600)
+        if is_poison:
+            # A server that freezes for longer than its deadline counts as dead.
+            time.sleep(2)
+            await asyncio.Event().wait()
+
+    is_poison = True
+    await client.admin.set_topic(turns._topic, backoff=600, max_backoff=600)
+    page.start(message="poison")
+    serving = asyncio.create_task(turns.serve(answer, deadline=1))
+    try:
+        assert (await page.gets("RUN_ERROR"))["code"] == "backing_off"
+        await page.gets("result")
+        page.start(message="next")
+        assert (await page.gets("RUN_ERROR"))["code"] == "backing_off"
+        await page.gets("result")
+    finally:
+        serving.cancel()
+        await asyncio.wait([serving])
+    assert [it["status"] for it in await turns.read("c")] == ["postponed", "queued"]
+
+    is_poison = False
+    await client.resume("c", topic=turns._topic)
+    async with answering(turns, answer):
+        await latest(turns, status="completed")
+        page.start()
+        assert (await page.messages())[-1] == ("assistant", "Well")
+        page.start(message="later")
+        await page.gets("TEXT_MESSAGE_CONTENT")
+        await latest(turns, status="postponed")
+        await asyncio.sleep(0.5)
+        await turns.stop("c")
+        assert (await page.gets("RUN_FINISHED"))["outcome"] == {"type": "cancelled"}
 
 
 async def test_a_run_ends_as_its_turn_does(turns: Turns, page: FrontEnd) -> None:

@@ -23,6 +23,7 @@ from ..turns import Event, Part, Turns, TurnState, WhenBusy
 from ..turns._link import encode
 from ..turns._recheck import login_check
 from ..turns.fastapi import _EVENT_HEADERS, _http_errors
+from ..wire import runnel_pb2 as pb
 from ..wire.codes import Code
 from . import _content, _parts
 from ._records import GONE
@@ -35,6 +36,8 @@ RECHECK_SECONDS = 20.0
 STATE_HEADER = "ag-ui-state"
 # A larger state is not stored, since each message's copy counts towards the conversation's size.
 MAX_STATE_BYTES = 32 << 10
+# A run outlasts no longer back-off. A turn that has only shared a poison message's servers has shorter ones.
+MAX_BACKOFF_MS = 60_000
 
 
 async def respond(
@@ -132,6 +135,19 @@ async def _sender_s_state(turns: Turns, conversation: str, turn: TurnState) -> b
     return dict(page.messages[0].headers).get(STATE_HEADER) if page.messages else None
 
 
+async def _backs_off(turns: Turns, conversation: str) -> bool:
+    """Whether it does so for long, by the cluster's clock. A handler's `Postpone` is no back-off."""
+
+    def is_long(answer: pb.Answer) -> bool:
+        channel = answer.channel
+        default = (it for it in channel.groups if it.name == "default")
+        return any(it.paused.retry_at > channel.time + MAX_BACKOFF_MS for it in default)
+
+    return await turns._client._ask(
+        pb.Call(inspect=pb.Empty()), is_long, conversation, turns._topic, None, None
+    )
+
+
 def _encode(event: core.BaseEvent) -> str:
     """AG-UI's own encoder refuses half of a surrogate pair, which a model's token can be."""
     return f"data: {encode(event.model_dump(mode='json', by_alias=True)).decode()}\n\n"
@@ -145,6 +161,7 @@ async def _stream(turns: Turns, conversation: str, run: _Run, checks: list[_Chec
             async for event in events:
                 # A snapshot may be of another conversation, which has taken the name.
                 is_due = event["type"] == "snapshot" or time.monotonic() >= checked_at + RECHECK_SECONDS
+                changed = event.get("turns") or ([event["turn"]] if "turn" in event else [])
                 if event["type"] == "snapshot":
                     turn = run.find(event["turns"]) or run.find(await turns.read(conversation))
                     if turn is None:
@@ -160,6 +177,11 @@ async def _stream(turns: Turns, conversation: str, run: _Run, checks: list[_Chec
                 # A comment keeps a silent connection open.
                 yield "".join(map(_encode, run.take(event))) or ":\n\n"
                 if run.has_ended:
+                    return
+                if any(it["status"] == "postponed" for it in changed) and await _backs_off(
+                    turns, conversation
+                ):
+                    yield "".join(map(_encode, run.give_up()))
                     return
     except Error as error:
         yield _encode(core.RunErrorEvent(message=str(error), code="unavailable"))
@@ -275,6 +297,12 @@ class _Run:
                 part = {"type": "text", "text": event["text"]}
                 extends = bool(self._shown) and {**self._shown[-1], "text": part["text"]} == part
             yield from self._extend(part["text"]) if extends else self._add(part)
+
+    def give_up(self) -> Iterator[core.BaseEvent]:
+        """AG-UI has no event for a pause, and a page that waits for hours looks broken."""
+        yield from self._close()
+        why = "the conversation's servers keep failing; it is tried again later, unless its turn is stopped"
+        yield core.RunErrorEvent(message=why, code="backing_off")
 
     @property
     def _message_id(self) -> str:
