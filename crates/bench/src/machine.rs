@@ -25,6 +25,14 @@ impl CoreSplit {
     }
 }
 
+/// The `each` cores of the node with this index, or all of them if that is 0. Nodes share cores only if there are too few.
+pub fn dealt(cores: &[usize], each: usize, index: usize) -> Vec<usize> {
+    match each {
+        0 => cores.to_vec(),
+        _ => cores.iter().copied().cycle().skip(index * each).take(each).collect(),
+    }
+}
+
 /// The cores on which this thread may run, which `taskset` can narrow. Those that take a large part of
 /// the devices' interrupts come last: a thread of the load that is pinned there falls behind.
 #[cfg(target_os = "linux")]
@@ -97,6 +105,12 @@ mod tests {
         assert_eq!(split(2, 22, 10), (vec![1], vec![0]));
         assert_eq!(split(1, 22, 10), (vec![0], vec![0]));
         assert_eq!(split(2, 0, 10), (vec![], vec![0, 1]));
+    }
+
+    #[test]
+    fn nodes_that_are_apart_share_a_core_only_if_there_are_too_few() {
+        assert_eq!([0, 1, 2].map(|index| dealt(&[4, 5, 6, 7], 2, index)), [[4, 5], [6, 7], [4, 5]]);
+        assert_eq!(dealt(&[4, 5], 0, 1), [4, 5]);
     }
 
     #[cfg(target_os = "linux")]

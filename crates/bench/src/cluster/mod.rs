@@ -67,6 +67,8 @@ pub struct Options {
     pub environment: Vec<(OsString, OsString)>,
     /// The cores that the nodes share. Empty means those of the calling thread.
     pub cores: Vec<usize>,
+    /// Each node gets only so many of those cores, dealt in turn. With 0 it gets all.
+    pub cores_each: usize,
     /// The nodes speak TLS, with certificates that are made for them.
     pub tls: bool,
     /// With TLS, this process reaches them with a node's certificate, and so needs no access token.
@@ -94,6 +96,7 @@ impl Options {
             serve_args: vec![],
             environment: vec![],
             cores: vec![],
+            cores_each: 0,
             tls: false,
             as_node: false,
             asks_for_tokens: false,
@@ -368,7 +371,8 @@ impl LocalCluster {
         // In a group of its own the node gets no Ctrl-C, so that its owner decides how it ends.
         command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log).process_group(0);
         // A process inherits the cores of the thread that starts it.
-        let spawn = || machine::pin_thread(&self.options.cores).and_then(|()| command.spawn());
+        let cores = machine::dealt(&self.options.cores, self.options.cores_each, index(node));
+        let spawn = || machine::pin_thread(&cores).and_then(|()| command.spawn());
         let child = thread::scope(|scope| scope.spawn(spawn).join().expect("spawning does not panic"))
             .with_context(|| format!("starting {}", self.options.broker.display()))?;
         self.processes[index(node)] = Some(child);
@@ -477,7 +481,7 @@ impl LocalCluster {
         Ok(kill_process(self.process(node)?, signal)?)
     }
 
-    fn process(&self, node: NodeId) -> Result<Pid> {
+    pub(crate) fn process(&self, node: NodeId) -> Result<Pid> {
         self.processes[index(node)]
             .as_ref()
             .map(Pid::from_child)

@@ -24,6 +24,7 @@ use super::gray::Gray;
 use super::network::{Cut, Network};
 use super::placement::{CpuReading, Moves, Placement};
 use super::plan::Record;
+use super::stutter::Stutter;
 use crate::cluster::probe::{Survey, probe};
 use crate::cluster::{LocalCluster, REMOVED};
 use crate::scenario::{Fault, FaultKind, Target};
@@ -48,6 +49,7 @@ pub(super) enum Undo {
     Resume,
     Mend(Cut),
     Relieve(Gray),
+    Steady(Stutter),
     RestartFrom(PathBuf),
     Nothing,
 }
@@ -382,7 +384,7 @@ pub(super) fn name(nodes: &[NodeId]) -> String {
 fn history_kind(kind: FaultKind) -> Option<history::FaultKind> {
     Some(match kind {
         FaultKind::Kill | FaultKind::Restart | FaultKind::Stop => history::FaultKind::Crash,
-        FaultKind::Pause | FaultKind::SlowSyncs => history::FaultKind::Pause,
+        FaultKind::Pause | FaultKind::Stutter | FaultKind::SlowSyncs => history::FaultKind::Pause,
         FaultKind::Wipe | FaultKind::Destroy => history::FaultKind::DiskWiped,
         FaultKind::OldDisk => history::FaultKind::DiskRolledBack,
         FaultKind::FlipBit | FaultKind::Truncate => history::FaultKind::DiskDamaged,

@@ -12,6 +12,7 @@ use super::director::{Active, Director, Starting, Undo};
 use super::errand::Errand;
 use super::gray::{Gray, Symptom};
 use super::network::Link;
+use super::stutter::Stutter;
 use crate::cluster::disk;
 use crate::scenario::{Fault, FaultKind, Target};
 
@@ -37,6 +38,7 @@ impl Director {
             FaultKind::Restart => return self.cluster.kill(node).map(|()| (Duration::ZERO, Undo::Start)),
             FaultKind::Stop => self.cluster.ask_to_stop(node).map(|()| Undo::StartWhenEnded)?,
             FaultKind::Pause => self.cluster.pause(node).map(|()| Undo::Resume)?,
+            FaultKind::Stutter => Undo::Steady(Stutter::begin(self.cluster.process(node)?, fault.loss)?),
             FaultKind::Wipe => {
                 self.cluster.kill(node)?;
                 disk::wipe(&folder)?;
@@ -113,6 +115,10 @@ impl Director {
             Undo::Resume => return self.cluster.resume(node),
             Undo::Mend(cut) => return self.network.as_mut().expect("it made the cut").mend(cut),
             Undo::Relieve(gray) => return gray.end(),
+            Undo::Steady(stutter) => {
+                drop(stutter);
+                return Ok(());
+            }
             // The run has ended before the copy was old enough.
             Undo::RestartFrom(copy) if self.stage.clock.now() < ends => {
                 self.records[record].what += ", not put back";

@@ -12,6 +12,7 @@ mod operator;
 pub mod outside;
 mod placement;
 mod plan;
+mod stutter;
 
 pub use director::Director;
 pub use disturbance::Disturbance;

@@ -32,6 +32,11 @@ pub fn start_cluster(
         http,
         serve_args: scenario.serve_args.iter().map(Into::into).collect(),
         cores: cores.brokers.clone(),
+        cores_each: if scenario.cores.apart {
+            (cores.brokers.len() / scenario.all_nodes()).max(1)
+        } else {
+            0
+        },
         environment: slow_disks.map(SlowDisks::environment).unwrap_or_default(),
         zones: scenario.zones,
         tls: scenario.tls,

@@ -27,7 +27,7 @@ pub struct Fault {
     /// It begins only once `runnel cluster wait` has succeeded.
     #[serde(default)]
     pub wait: bool,
-    /// The share of the packets that `lose_packets` drops, in each direction.
+    /// The share of the packets that `lose_packets` drops, in each direction, or of the time that `stutter` takes.
     #[serde(default = "usual_loss")]
     pub loss: f64,
     /// What `slow_syncs` adds to each sync.
@@ -110,6 +110,8 @@ pub enum FaultKind {
     Stop,
     /// SIGSTOP, then SIGCONT.
     Pause,
+    /// The same for the share `loss` of every 40 ms.
+    Stutter,
     /// No packets between the node and anyone, clients included.
     Isolate,
     /// No packets between the node and the other nodes. Clients still reach it.

@@ -95,6 +95,9 @@ pub struct Scenario {
 pub struct Cores {
     pub brokers: usize,
     pub generator: usize,
+    /// Each node has an equal part of the brokers' cores to itself.
+    #[serde(default)]
+    pub apart: bool,
 }
 
 /// What makes the agents' calls.

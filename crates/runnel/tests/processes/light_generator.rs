@@ -69,6 +69,14 @@ fn every_token_arrives_while_one_zone_loses_packets_and_another_syncs_slowly() {
 }
 
 #[test]
+fn every_token_arrives_while_a_node_loses_most_of_its_time() {
+    let faults = r#"faults = [{ at = "0s", do = "stutter", node = 2, loss = 0.8, for = "3s" }]"#;
+    let figures = figures_of(&mut small("tokens", &["measure=4s", faults]));
+    assert_all_arrived(&figures);
+    assert_eq!(figures["fault_log"][0]["kind"], "stutter");
+}
+
+#[test]
 fn every_token_arrives_and_every_shard_serves_while_shards_split_and_a_node_is_killed() {
     let faults = r#"faults = [
         { at = "0s", do = "split", node = "all" },
