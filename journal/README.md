@@ -78,6 +78,7 @@ When you add an entry, add one line for it to the list where it belongs.
 - [1340](1340-repairing-messages.md) Messages are repaired one by one, and a tombstone is never final.
 - [3400](3400-a-restore-gives-its-backup.md) A restore gives exactly its backup, less what an erasure has named.
 - [3401](3401-a-restore-names-what-it-replaces.md) A restore names the cluster that it replaces, and is refused where it cannot order the two.
+- [3711](3711-salvages-that-format-7-did-not-record.md) A backup from before the upgrade does not order a restore, since a salvage may have followed it.
 
 ## Storage
 
@@ -245,6 +246,7 @@ When you add an entry, add one line for it to the list where it belongs.
 - [1361](1361-a-stop-that-fails-no-append.md) A stopping node serves its open connections until their callers have dropped them.
 - [1362](1362-characters-split-between-appends.md) A character that is split between appends goes out with the message in which it ends.
 - [3542](3542-forgotten-producers.md) A Bloom filter and one epoch fence the producers that a stream has forgotten.
+- [3710](3710-producers-that-format-7-forgot.md) Where format 7 may have forgotten producers, an unknown one begins at an epoch that nobody can have used.
 - [3543](3543-offsets-inside-a-character.md) An offset inside a character carries the bytes that its reader is owed.
 - [3670](3670-commits-inside-a-character.md) A commit covers only the messages that its holder has had whole.
 
@@ -302,6 +304,8 @@ When you add an entry, add one line for it to the list where it belongs.
 - [1780](1780-the-check-of-splits-and-backups.md) An independent check crossed splits with every other feature and fault, and found a shard that stopped for good.
 - [1960](1960-cold-history.md) Read messages move to a bucket. Nodes never delete there, and no two clusters share a pack.
 - [3460](3460-chained-keys.md) An extent's keys are chained over one compressed stream, so a cut is erased without the bucket.
+- [3712](3712-single-keys-by-topic.md) An old pack keeps new groups out of its own topics only.
+- [3713](3713-a-cut-single-key-cannot-go.md) No rule erases an old extent's key while the bucket is away, if some of its messages live.
 - [3461](3461-garbage-waits-30-days.md) A prune deletes only what the bucket has listed as garbage for 30 days, and no rule can stop every live clone.
 - [1990](1990-an-agent-from-the-docs-and-the-changed-tests.md) An agent built from the docs alone came through deploys and kills, and one changed test was refused.
 - [1880](1880-differences-of-the-description.md) Stamps let a description give its own differences, and a cluster can have 10,000 topics.

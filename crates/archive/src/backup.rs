@@ -64,7 +64,12 @@ fn write(sources: &[Source], archive: &Archive, options: BackupOptions, now: u64
         let written = write_shard(&draft, missing, &best.reader.summary, &mut StoppedShard { best, others })?;
         Ok(ShardManifest { may_be_behind: gathered.may_be_behind(shard), ..written })
     });
+    let mut records_salvages = true;
+    for source in sources {
+        records_salvages &= !source.has_earlier_format()?;
+    }
     let manifest = Manifest {
+        records_salvages,
         taken_at: now,
         shards: shards.collect::<Result<_, Error>>()?,
         topics_may_be_behind: gathered.may_be_behind(ShardId::CONTROL),

@@ -65,6 +65,9 @@ pub struct Manifest {
     /// The sources are snapshots of nodes that went on, taken at different moments.
     #[prost(bool, tag = "8")]
     pub is_of_several_moments: bool,
+    /// The sources had disk format 8 or later, so any later salvage has asked for an archive in which to record its number.
+    #[prost(bool, tag = "9")]
+    pub records_salvages: bool,
 }
 
 /// One shard of a backup.

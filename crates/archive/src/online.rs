@@ -117,7 +117,8 @@ fn note(
         };
         return Err(Error::Unavailable(why.into()));
     }
-    Ok(Manifest { is_online: true, is_noted: now.is_some(), ..manifest })
+    // A node of an earlier format takes part in no cut.
+    Ok(Manifest { is_online: true, records_salvages: true, is_noted: now.is_some(), ..manifest })
 }
 
 impl RunningCluster<'_> {

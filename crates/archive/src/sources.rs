@@ -49,6 +49,11 @@ impl Source {
         first.members.iter().any(|member| member.address == address && latest.has_removed(NodeId(member.id)))
     }
 
+    /// Whether a release of format 7 or earlier can still run on it.
+    pub fn has_earlier_format(&self) -> Result<bool, Error> {
+        self.folder.has_earlier_format().map_err(Error::folder(&self.path))
+    }
+
     /// The folder's store in a new scratch folder, and its replicas.
     pub fn open(&self) -> Result<(Opened, StoppedNode, Scratch), Error> {
         let failed = Error::folder(&self.path);

@@ -2,7 +2,7 @@
 //!
 //! Each restore and each salvage begins a generation, whose first number comes from the nodes' clocks, however wrong those are. The
 //! archive learns it from a backup, or from the salvage's own record. A plan is refused while a generation that it would replace
-//! has neither, since only the operator can then order the two.
+//! has neither, since only the operator can then order the two. Formats 6 and 7 recorded no salvage, so one may lie behind any of their backups.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -14,6 +14,7 @@ use crate::format::Salvage;
 use crate::{Archive, Error, RestoreOptions};
 
 const SALVAGES: &str = "salvages";
+const BACK_UP: &str = "back up that cluster or its folders";
 /// While a cluster's numbers are ahead of the clocks, each salvage adds a whole generation to them. A plan leaves room for so many.
 const UNSEEN_SALVAGES: u64 = 4;
 /// A generation that follows another at once may begin a little ahead of the clocks.
@@ -72,12 +73,25 @@ impl Predecessors {
         };
         if options.above.is_none() {
             if let Some(id) = may_have_run.iter().find(|id| !is_known(id)) {
-                return Err(unordered(archive, &format!("cluster {id:016x}")));
+                return Err(unordered(archive, &format!("cluster {id:016x}"), BACK_UP));
+            }
+            let may_be_in_service = |id: &u64| options.replaces.contains(id) || !succeeded.contains(id);
+            let is_upgraded = |id: &u64| backups.iter().any(|it| it.cluster.id == *id && it.records_salvages);
+            if let Some(id) =
+                backups.iter().map(|it| it.cluster.id).filter(may_be_in_service).find(|id| !is_upgraded(id))
+            {
+                let what =
+                    format!("cluster {id:016x} since its upgrade from a release that recorded no salvage");
+                return Err(unordered(archive, &what, "start that cluster with this release and back it up"));
             }
             let mut latest = salvages.values().filter_map(|records| records.values().next_back());
             if let Some(salvage) = latest.find(|it| !it.is_finished && !is_backed_up(it)) {
                 let id = salvage.cluster_id;
-                return Err(unordered(archive, &format!("cluster {id:016x} since a salvage that was begun")));
+                return Err(unordered(
+                    archive,
+                    &format!("cluster {id:016x} since a salvage that was begun"),
+                    BACK_UP,
+                ));
             }
         }
 
@@ -95,10 +109,10 @@ impl Predecessors {
     }
 }
 
-fn unordered(archive: &Archive, what: &str) -> Error {
+fn unordered(archive: &Archive, what: &str, remedy: &str) -> Error {
     Error::Refused(format!(
         "{} has no backup of {what}, so the restored cluster might give out lower lives and fencing tokens than that one has. \
-         Check the id. Then back up that cluster or its folders to this archive, or add --above with the highest life or \
+         Check the id. Then {remedy} to this archive, or add --above with the highest life or \
          fencing token that your applications have seen. --above 0 is enough if no clock of its machines was ever ahead",
         archive.path().display()
     ))

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use raft::eraftpb::{self, EntryType, MessageType};
+use runnel_model::cold::SingleKeys;
 use runnel_model::notes::{Reckoning, WallError, Witnessed};
 use runnel_model::storage::{Mark, Positioned, Remainder};
 use runnel_model::summary::LogEnd;
@@ -353,6 +354,19 @@ pub struct TopicsInForce {
     /// Whether the shard may have extents of format 6 or 7 in the bucket.
     #[prost(bool, tag = "5")]
     pub has_single_keys: bool,
+    /// If its leader has found out: the only topics that may have them.
+    #[prost(uint32, repeated, tag = "6")]
+    pub single_key_topics: Vec<u32>,
+}
+
+impl TopicsInForce {
+    /// Where the shard may have extents of format 6 or 7.
+    pub fn single_keys(&self) -> SingleKeys {
+        if self.has_single_keys && self.single_key_topics.is_empty() {
+            return SingleKeys::Anywhere;
+        }
+        SingleKeys::OnlyIn(self.single_key_topics.iter().copied().collect())
+    }
 }
 
 /// What counts against a topic's limits.

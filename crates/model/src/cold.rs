@@ -11,11 +11,12 @@
 //!
 //! Formats 6 and 7 gave an extent a **single key**, which must stay while any of its messages lives. So a leader **reseals** all such
 //! extents with chained keys, and logs `Resealed` when none is left. Until then it takes no trim or `history` that would cut one,
-//! and no topic gets a new group.
+//! and a topic that may have one gets no new group.
 //!
 //! A failure at any step leaves at most a pack that no record names. No node deletes a pack. An operator's prune does, if no record
 //! names it and [none ever will](Summary::has_decided). `docs/operate/cold-history.md` is the operator's guide.
 
+use std::collections::BTreeSet;
 use std::fmt;
 use std::ops::Range;
 use std::str::FromStr;
@@ -198,6 +199,42 @@ impl ColdExtent {
     }
 }
 
+/// The topics that may have extents with a single key. No such extent can be made any more, so what is known of them stays true.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub enum SingleKeys {
+    #[default]
+    Anywhere,
+    /// By the topics' ids.
+    OnlyIn(BTreeSet<u32>),
+}
+
+impl SingleKeys {
+    pub const NOWHERE: SingleKeys = SingleKeys::OnlyIn(BTreeSet::new());
+
+    pub fn may_be_in(&self, topic: u32) -> bool {
+        match self {
+            SingleKeys::Anywhere => true,
+            SingleKeys::OnlyIn(topics) => topics.contains(&topic),
+        }
+    }
+
+    /// Adds what is known of other channels.
+    pub fn widen(&mut self, other: SingleKeys) {
+        match (self, other) {
+            (SingleKeys::OnlyIn(topics), SingleKeys::OnlyIn(more)) => topics.extend(more),
+            (own, _) => *own = SingleKeys::Anywhere,
+        }
+    }
+
+    /// Adds what else is known of the same channels.
+    pub fn narrow(&mut self, other: SingleKeys) {
+        match self {
+            SingleKeys::Anywhere => *self = other,
+            SingleKeys::OnlyIn(topics) => topics.retain(|&topic| other.may_be_in(topic)),
+        }
+    }
+}
+
 /// The newest pack whose extents a shard has all logged.
 #[derive(Clone, Copy, PartialEq, prost::Message)]
 pub struct LastPack {
@@ -302,8 +339,8 @@ pub struct Packed {
     pub last: Option<OwnedKey>,
     /// How many records it has looked at.
     pub records: u32,
-    /// Whether a job that reseals has seen all of those records, and none had an extent with a single key.
-    pub are_all_chained: bool,
+    /// Where a job that reseals has met extents with a single key.
+    pub single_keys: SingleKeys,
 }
 
 #[derive(Debug)]

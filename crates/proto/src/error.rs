@@ -151,7 +151,9 @@ impl Code {
             }
             Code::OtherForm => "the channel has another content type, expiry or closure; inspect it",
             Code::OutOfOrder => "the order does not sort above the last one that the channel accepted",
-            Code::StaleEpoch => "the producer has begun a later epoch; stop writing with this one",
+            Code::StaleEpoch => {
+                "the producer has begun a later epoch, or may have been forgotten; stop writing with this one, or check what is stored and begin the epoch after the answer's"
+            }
             Code::EpochBegunLate => "a producer's new epoch must begin with seq 0",
             Code::Gap => "an earlier append of the producer is missing; send that first",
             Code::WrongPosition => {

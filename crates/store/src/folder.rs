@@ -295,13 +295,12 @@ impl Folder {
 
     /// Whether the folder is of a release that can't run beside this one, and can still open it. Opening it or saving an identity ends that.
     pub fn has_earlier_format(&self) -> Result<bool, Error> {
-        Ok(self.stamp()? < Some(FIRST_ROLLING_FORMAT))
+        has_earlier_format(&self.path)
     }
 
     /// The format that a release must read in order to open the folder. Nothing if it has no intact identity.
     pub fn stamp(&self) -> Result<Option<u32>, Error> {
-        let bytes = if_present(fs::read(self.path.join(IDENTITY)))?;
-        Ok(bytes.and_then(|bytes| Some(Identity::unseal(&bytes).ok()?.0)))
+        read_stamp(&self.path)
     }
 
     fn secret(&self) -> Result<Secret, Error> {
@@ -531,6 +530,15 @@ fn refuse_foreign(path: &Path) -> Result<(), Error> {
         Some(file) => Err(Error::Foreign { path: path.to_owned(), file }),
         None => Ok(()),
     }
+}
+
+fn read_stamp(folder: &Path) -> Result<Option<u32>, Error> {
+    let bytes = if_present(fs::read(folder.join(IDENTITY)))?;
+    Ok(bytes.and_then(|bytes| Some(Identity::unseal(&bytes).ok()?.0)))
+}
+
+pub(crate) fn has_earlier_format(folder: &Path) -> Result<bool, Error> {
+    Ok(read_stamp(folder)? < Some(FIRST_ROLLING_FORMAT))
 }
 
 /// Nothing may be touched in a folder of another format, not even its lock or an unfinished move.

@@ -13,7 +13,7 @@ use lsm_tree::file::TABLES_FOLDER;
 
 use crate::disk::{Directory, Disk, File};
 use crate::error::Error;
-use crate::folder::{IDENTITY, INDEX, Identity, LOCK, LOG, if_present};
+use crate::folder::{IDENTITY, INDEX, Identity, LOCK, LOG, has_earlier_format, if_present};
 use crate::index::Lsm;
 use crate::log::Secret;
 use crate::options::Options;
@@ -47,6 +47,11 @@ impl StoppedFolder {
     pub fn identity(&self) -> Result<Identity, Error> {
         let bytes = fs::read(self.path.join(IDENTITY));
         Identity::from_file(&bytes.map_err(|error| Error::reading("the identity file", error))?)
+    }
+
+    /// See [`Folder::has_earlier_format`](crate::Folder::has_earlier_format).
+    pub fn has_earlier_format(&self) -> Result<bool, Error> {
+        has_earlier_format(&self.path)
     }
 
     /// Recovers the store. All that it writes goes to `scratch`, an empty folder which must outlive it.

@@ -8,7 +8,9 @@
 use runnel_model::backup::{MessageRange, MessageRanges, Messages, Page, StoredChannel, Wanted};
 use runnel_model::channel::Record;
 use runnel_model::codec::Reader;
-use runnel_model::cold::{ColdExtent, NewExtent, OwnedKey, PackId, PackKind, PackOrder, Packed, turns_cold};
+use runnel_model::cold::{
+    ColdExtent, NewExtent, OwnedKey, PackId, PackKind, PackOrder, Packed, SingleKeys, turns_cold,
+};
 use runnel_model::ids::{LogTime, TopicId};
 use runnel_model::message::Stored;
 use runnel_proto::wire::Topic;
@@ -47,7 +49,7 @@ pub fn pack(
     // The bucket may hang, and the checkpoint keeps old tables of the index.
     let Packer { reader, mut writer, to_reseal, .. } = packer;
     drop(reader);
-    writer.packed.are_all_chained = to_reseal.is_empty();
+    writer.packed.single_keys = SingleKeys::OnlyIn(to_reseal.iter().map(|it| it.channel.topic.0).collect());
     writer.reseal(to_reseal, order, passed_over);
     writer.upload(order.pack)
 }

@@ -1,11 +1,12 @@
 //! What a node with a seat in the control group does about the other nodes: it keeps count of their
 //! silence and, while it leads, proposes what [`control::review`] makes of all that it has heard.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use runnel_cluster::control::{self, MAX_MEMBERS, News, Sighting};
 use runnel_cluster::peer::{Applicant, Kind, Moved, TopicsInForce};
+use runnel_model::cold::SingleKeys;
 use runnel_model::config::{HEARTBEAT, SLOW_HEARTBEAT, TICK};
 use runnel_model::time::Instant;
 use runnel_proto::{NodeId, ShardId};
@@ -127,12 +128,20 @@ impl Node {
         self.with_leader(ShardId::CONTROL, |mut seat| seat.confirm_topics(oldest));
     }
 
-    /// Whether some leader of each shard has said that it has no extent with a single key. None can be made any more.
-    fn are_all_resealed(&self) -> bool {
+    /// Where extents with a single key may be left, by all that any leaders of the shards have said.
+    fn reported_single_keys(&self) -> SingleKeys {
+        let mut shards = vec![SingleKeys::Anywhere; self.view.cluster.shards.len().max(2)];
         let reported = self.view.peers.all.values().flat_map(|peer| peer.topics_in_force.iter().cloned());
-        let resealed = reported.chain(self.topics_in_force()).filter(|it| !it.has_single_keys);
-        let resealed = BTreeSet::from_iter(resealed.map(|it| it.shard as usize));
-        !resealed.is_empty() && (1..self.view.cluster.shards.len()).all(|shard| resealed.contains(&shard))
+        for report in reported.chain(self.topics_in_force()) {
+            if let Some(known) = shards.get_mut(report.shard as usize) {
+                known.narrow(report.single_keys());
+            }
+        }
+        let mut all = SingleKeys::NOWHERE;
+        for shard in shards.into_iter().skip(1) {
+            all.widen(shard);
+        }
+        all
     }
 
     pub(super) fn tick_controller(&mut self) {
@@ -142,7 +151,10 @@ impl Node {
         };
         let leads = seat.leader().is_some_and(|leader| leader.is_established());
         self.view.peers.check_topics = true;
-        self.view.is_resealed = self.view.is_resealed || self.are_all_resealed();
+        if self.view.single_keys != SingleKeys::NOWHERE {
+            let reported = self.reported_single_keys();
+            self.view.single_keys.narrow(reported);
+        }
         let elapsed = (now - std::mem::replace(&mut self.controller.ticked_at, now)).min(HEARTBEAT + TICK);
         let silence = self.view.cluster.members.iter().map(|member| NodeId(member.id)).map(|node| {
             let before = self.controller.silence.get(&node).copied().unwrap_or_default();

@@ -185,7 +185,9 @@ fn report(appended: &Appended, producer: Option<Producer>, has_body: bool) -> Re
         Verdict::EpochBegunLate => (StatusCode::BAD_REQUEST, "a new epoch must begin with Producer-Seq 0"),
         Verdict::StaleEpoch => {
             answer.insert(headers::PRODUCER_EPOCH, appended.producer.into());
-            (StatusCode::FORBIDDEN, "this producer has begun a later epoch")
+            let why = "this producer has begun a later epoch, or may have been forgotten; stop, or check what is stored \
+                       and begin the epoch after this answer's Producer-Epoch";
+            (StatusCode::FORBIDDEN, why)
         }
         Verdict::Gap => {
             answer.insert(headers::EXPECTED_SEQ, appended.producer.into());

@@ -1,7 +1,7 @@
 //! Appends to one record: their verdicts, and what forms, orders and producers do afterwards.
 
 use proptest::prelude::*;
-use runnel_proto::limits::{MAX_PRODUCERS, PRODUCER_PATIENCE};
+use runnel_proto::limits::{MAX_PRODUCER_NUMBER, MAX_PRODUCERS, PRODUCER_PATIENCE};
 use runnel_proto::wire::append::Mode;
 use runnel_proto::wire::appended::Verdict::{self, *};
 use runnel_proto::wire::form::Expiry;
@@ -335,6 +335,38 @@ fn an_entry_of_format_7_forgets_a_producer_as_it_did_then() {
     (0..MAX_PRODUCERS).for_each(|id| assert!(is_accepted(channel.verdict(old(id)))));
     channel.exists_at(2 + PRODUCER_PATIENCE);
     assert_eq!([MAX_PRODUCERS, 0].map(|id| channel.verdict(old(id))), [Added; 2]);
+}
+
+#[test]
+fn a_producer_that_format_7_has_forgotten_stores_nothing_again_in_any_epoch() {
+    let mut channel = Channel::of(streams());
+    let epochs = [0, 7, 1_800_000_000_000_000, MAX_PRODUCER_NUMBER];
+    for id in 0..MAX_PRODUCERS + epochs.len() {
+        channel.exists_at(if id < MAX_PRODUCERS { 1 } else { 2 + PRODUCER_PATIENCE });
+        let epoch = epochs.get(id).copied().unwrap_or(0);
+        assert!(is_accepted(channel.verdict(Terms { is_of_format_7: true, ..by(id, epoch, 0) })));
+    }
+    let (verdict, above) = channel.told(by(0, 0, 0));
+    assert_eq!(verdict, StaleEpoch, "a repeat was taken as new");
+    // Neither a known producer's append nor a newcomer's ends the doubt, or moves the epoch.
+    for accepted in [by(100, 0, 1), by(5_000, above + 1, 0), by(5_001, above + 1, 0)] {
+        assert_eq!([accepted.clone(), accepted].map(|it| channel.verdict(it)), [Added, Repeated]);
+        for (id, epoch) in epochs.into_iter().enumerate() {
+            assert_eq!(channel.told(by(id, epoch, 0)), (StaleEpoch, above));
+        }
+    }
+    assert_eq!(channel.told(by(epochs.len(), 0, 0)), (StaleEpoch, above), "format 8 has forgotten this one");
+    assert_eq!([above + 1, 0].map(|epoch| channel.verdict(by(0, epoch, 0))), [Added, StaleEpoch]);
+}
+
+#[test]
+fn a_stream_in_which_format_7_has_left_a_free_place_doubts_no_new_producer() {
+    let mut channel = Channel::of(streams());
+    for id in 1..MAX_PRODUCERS {
+        assert!(is_accepted(channel.verdict(Terms { is_of_format_7: true, ..by(id, 0, 0) })));
+    }
+    channel.exists_at(2 + PRODUCER_PATIENCE);
+    assert_eq!([5_000, 5_001].map(|id| channel.verdict(by(id, 0, 0))), [Added; 2]);
 }
 
 #[test]

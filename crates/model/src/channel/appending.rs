@@ -116,14 +116,14 @@ impl Record {
     fn judge_producer(&self, terms: &Terms) -> Option<Verdict> {
         let (producer, last) = (terms.producer?, self.last_of_producer(terms));
         // Nothing says how far a forgotten producer had got, so any append of its epoch may be a repeat.
-        if last.is_none() && Some(producer.epoch) <= self.forgotten_epoch(terms) {
+        if last.is_none() && self.fence(terms).is_some() {
             return Some(Verdict::StaleEpoch);
         }
         producer.judge_after(last)
     }
 
-    fn forgotten_epoch(&self, terms: &Terms) -> Option<u64> {
-        self.extras.as_ref()?.producers.forgotten_epoch(terms.producer?.id)
+    fn fence(&self, terms: &Terms) -> Option<u64> {
+        self.extras.as_ref()?.producers.fence(terms.producer?, terms.is_of_format_7)
     }
 
     fn last_of_producer(&self, terms: &Terms) -> Option<Producer> {
@@ -165,7 +165,7 @@ impl Record {
     /// The answer to an append, from the record as it has left it.
     pub fn appended(&self, terms: &Terms, verdict: Verdict) -> Appended {
         let producer = match (self.last_of_producer(terms), verdict) {
-            (None, Verdict::StaleEpoch) => self.forgotten_epoch(terms).unwrap_or(0),
+            (None, Verdict::StaleEpoch) => self.fence(terms).unwrap_or(0),
             (None, _) => 0,
             (Some(last), Verdict::StaleEpoch) => last.epoch,
             (Some(last), Verdict::Gap) => last.next().0,

@@ -1,13 +1,16 @@
 //! How far each writer without a session has got in one life of a channel.
 //!
 //! ```text
-//! producers count, plus 2,048 if some have been forgotten | producer* | (highest forgotten epoch | Bloom filter)?
+//! producers count, plus 2,048 and 4,096 for the last two | producer* | (highest forgotten epoch | Bloom filter)? | unused epoch?
 //! producer  id (16) | epoch (8) | place (8) | used_at (8)
 //! place     seq in bits 0 to 52 | part in bits 53 to 62 | bit 63 if more parts follow
 //! ```
 //!
 //! Most calls on a channel decode and encode its record. Producers have a fixed size and are kept as they are
 //! stored, so that a thousand of them cost such a call one copy.
+//!
+//! Format 8 adds the filter when it fills the last place. So a full table without one is of an earlier format, which may have forgotten
+//! any producer in any epoch. In that life an unknown producer must begin just above the **unused epoch**, which its refusal tells it.
 
 use runnel_proto::Code;
 use runnel_proto::limits::{LOAN_PRODUCER, MAX_PARTS, MAX_PRODUCER_NUMBER, MAX_PRODUCERS, PRODUCER_PATIENCE};
@@ -77,6 +80,11 @@ const STORED_BYTES: usize = 40;
 
 /// Added to the encoded count, which is at most [`MAX_PRODUCERS`].
 const HAS_FORGOTTEN: usize = 2_048;
+const HAS_UNUSED_EPOCH: usize = 4_096;
+/// An unused epoch is one of so many that lie above every clock's microseconds and every fencing token.
+const UNUSED_EPOCH_CHOICES: u64 = 1 << 39;
+/// So many epochs above an unused one are open to unknown producers, since the filter may ask for a higher one than the first.
+const UNUSED_EPOCH_SPAN: u64 = 1 << 20;
 const FILTER_BYTES: usize = 16 << 10;
 /// How many bits of the filter each id sets. They are cut from the id, which is a hash.
 const FILTER_PROBES: u32 = 7;
@@ -94,6 +102,17 @@ struct Forgotten {
     highest_epoch: u64,
     /// A Bloom filter of their ids.
     filter: Vec<u8>,
+    /// Set if an earlier format may have forgotten others. See the module.
+    unused_epoch: Option<u64>,
+}
+
+impl Forgotten {
+    fn add(&mut self, stored: &[u8; STORED_BYTES]) {
+        self.highest_epoch = numbers(stored)[0].max(self.highest_epoch);
+        for (at, bit) in probes(*stored.first_chunk().expect("it begins with the id")) {
+            self.filter[at] |= bit;
+        }
+    }
 }
 
 /// The bytes of the filter in which an id sets a bit, each with that bit.
@@ -119,18 +138,24 @@ impl Producers {
         size_of_val(&self.known[..]) + self.forgotten.as_ref().map_or(0, |it| it.filter.len())
     }
 
-    /// If an unknown producer may have been forgotten, the highest epoch that it can have had.
-    pub fn forgotten_epoch(&self, id: [u8; 16]) -> Option<u64> {
-        let Forgotten { highest_epoch, filter } = self.forgotten.as_ref()?;
-        probes(id).all(|(at, bit)| filter[at] & bit != 0).then_some(*highest_epoch)
+    /// If an unknown producer may have had this epoch before it was forgotten, the epoch after which it can go on.
+    pub fn fence(&self, Producer { id, epoch, .. }: Producer, is_of_format_7: bool) -> Option<u64> {
+        let noted = self.forgotten.as_ref().filter(|it| probes(id).all(|(at, bit)| it.filter[at] & bit != 0));
+        let unused = self.unused_epoch().filter(|_| !is_of_format_7);
+        let fence = noted.map(|it| it.highest_epoch).max(unused)?;
+        (epoch <= fence || unused.is_some_and(|it| epoch > it + UNUSED_EPOCH_SPAN)).then_some(fence)
     }
 
-    fn note_forgotten(&mut self, stored: &[u8; STORED_BYTES]) {
-        let empty = || Forgotten { highest_epoch: 0, filter: vec![0; FILTER_BYTES] };
-        let Forgotten { highest_epoch, filter } = self.forgotten.get_or_insert_with(empty);
-        *highest_epoch = numbers(stored)[0].max(*highest_epoch);
-        for (at, bit) in probes(*stored.first_chunk().expect("it begins with the id")) {
-            filter[at] |= bit;
+    /// It is a hash of the table as the earlier format has left it, so no producer can have known it then.
+    fn unused_epoch(&self) -> Option<u64> {
+        match &self.forgotten {
+            Some(forgotten) => forgotten.unused_epoch,
+            None => (self.known.len() == MAX_PRODUCERS).then(|| {
+                // Without the times, which a leap of the clocks moves.
+                let appends = self.known.iter().map(|stored| &stored[..STORED_BYTES - 8]);
+                let hash = appends.fold(0, |hash, it| xxhash_rust::xxh3::xxh3_64_with_seed(it, hash));
+                MAX_PRODUCER_NUMBER - UNUSED_EPOCH_CHOICES - hash % UNUSED_EPOCH_CHOICES
+            }),
         }
     }
 
@@ -145,14 +170,13 @@ impl Producers {
         (now, latest): (LogTime, LogTime),
         is_of_format_7: bool,
     ) -> Result<(), Code> {
+        let unused_epoch = if is_of_format_7 { None } else { self.unused_epoch() };
+        let mut oldest = None;
         match self.place_of(append.id) {
             Some(at) => _ = self.known.remove(at),
             None if self.known.len() < MAX_PRODUCERS => {}
             None if numbers(&self.known[0])[2].saturating_add(PRODUCER_PATIENCE) < now => {
-                let oldest = self.known.remove(0);
-                if !is_of_format_7 {
-                    self.note_forgotten(&oldest);
-                }
+                oldest = Some(self.known.remove(0))
             }
             None => return Err(Code::LimitReached),
         }
@@ -161,6 +185,13 @@ impl Producers {
         stored[16..]
             .copy_from_slice([append.epoch, append.place(), latest].map(u64::to_le_bytes).as_flattened());
         self.known.push(stored);
+        if self.known.len() == MAX_PRODUCERS && !is_of_format_7 {
+            let empty = || Forgotten { highest_epoch: 0, filter: vec![0; FILTER_BYTES], unused_epoch };
+            let forgotten = self.forgotten.get_or_insert_with(empty);
+            if let Some(oldest) = &oldest {
+                forgotten.add(oldest);
+            }
+        }
         Ok(())
     }
 
@@ -173,23 +204,33 @@ impl Producers {
     }
 
     pub fn encode(&self, out: &mut Vec<u8>) {
-        out.number((self.known.len() + if self.forgotten.is_some() { HAS_FORGOTTEN } else { 0 }) as u64);
+        let flags = match &self.forgotten {
+            None => 0,
+            Some(Forgotten { unused_epoch: None, .. }) => HAS_FORGOTTEN,
+            Some(_) => HAS_FORGOTTEN | HAS_UNUSED_EPOCH,
+        };
+        out.number((self.known.len() + flags) as u64);
         out.extend_from_slice(self.known.as_flattened());
-        if let Some(Forgotten { highest_epoch, filter }) = &self.forgotten {
+        if let Some(Forgotten { highest_epoch, filter, unused_epoch }) = &self.forgotten {
             out.number(*highest_epoch);
             out.extend_from_slice(filter);
+            if let Some(epoch) = unused_epoch {
+                out.number(*epoch);
+            }
         }
     }
 
     pub fn decode(reader: &mut Reader) -> Result<Producers, Malformed> {
         let count: usize = reader.number()?;
-        let length = (count & !HAS_FORGOTTEN).checked_mul(STORED_BYTES).ok_or(Malformed)?;
+        let length =
+            (count & !(HAS_FORGOTTEN | HAS_UNUSED_EPOCH)).checked_mul(STORED_BYTES).ok_or(Malformed)?;
         let bytes = reader.0.split_off(..length).ok_or(Malformed)?;
         let forgotten = match count & HAS_FORGOTTEN {
             0 => None,
             _ => Some(Forgotten {
                 highest_epoch: reader.number()?,
                 filter: reader.0.split_off(..FILTER_BYTES).ok_or(Malformed)?.to_vec(),
+                unused_epoch: (count & HAS_UNUSED_EPOCH != 0).then(|| reader.number()).transpose()?,
             }),
         };
         Ok(Producers { known: bytes.as_chunks().0.to_vec(), forgotten })

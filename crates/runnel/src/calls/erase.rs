@@ -26,7 +26,8 @@ const SET_ASIDE: &str = "has data in the folder set-aside, which erasure can't l
      been rebuilt, unless it may be the only copy of something. Then its log says so, and you must remove it";
 
 const BUCKET: &str = "has erased all but some keys, and waits until the living messages that share them have been written \
-     to the bucket again. If that lasts, a node's log names the pack or the bucket's error";
+     to the bucket again. If that lasts, a node's log names the pack or the bucket's error. Mend that, or give up those \
+     messages: delete the channels that an earlier release has trimmed, and erase again";
 
 #[derive(Debug, clap::Args)]
 pub struct Args {

@@ -94,6 +94,35 @@ async fn archives_of_format_7_restore_whole_and_take_further_backups() {
     .await;
 }
 
+/// The earlier release may have salvaged the cluster after any of its backups, and has left no record of that.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_cluster_of_format_7_is_replaced_only_with_a_number_or_a_backup_from_after_its_upgrade() {
+    isolated(async |_| {
+        for is_online in [true, false] {
+            let root = unpack("archives-7-34fe1255");
+            let root = root.path();
+            command(root, "backup --to own data").await.ok();
+            let id = listed(root, "own", "cluster").await.remove(0);
+            let plan = async |flags: &str| {
+                command(root, &format!("restore plan --replace {id} --nodes a:1 --from {flags}")).await
+            };
+            for archive in ["gone-back", "own"] {
+                plan(archive).await.failed(1, "since its upgrade");
+            }
+            plan("gone-back --above 0").await.ok();
+
+            let node = serve(root, "data");
+            command(root, "channel list --topic chat --deadline 50s").await.ok();
+            let _running = is_online.then_some(node);
+            let source = if is_online { "--deadline 50s" } else { "data" };
+            command(root, &format!("backup --to own {source}")).await.ok();
+            let first = listed(root, "own", "backup").await.remove(0);
+            plan(&format!("own --undelete --backup {first}")).await.ok();
+        }
+    })
+    .await;
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn a_backup_takes_over_none_of_the_wrong_messages_that_one_of_format_6_may_have() {
     isolated(async |_| {

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use runnel_cluster::clock::Clock;
 use runnel_cluster::peer::Health;
+use runnel_model::cold::SingleKeys;
 use runnel_model::config::Config;
 use runnel_model::time::Instant;
 use runnel_proto::wire::Cluster;
@@ -79,8 +80,8 @@ pub struct NodeView {
     pub topics_with_excess_eras: BTreeSet<u32>,
     /// Only the control group's leader keeps this up to date.
     pub restamp_progress: RestampProgress,
-    /// No shard has an extent with a [single key](runnel_model::cold). Only a seat of the control group learns that.
-    pub is_resealed: bool,
+    /// Of all shards together. Only a seat of the control group learns that.
+    pub single_keys: SingleKeys,
     /// Sends come often enough for what is in no hurry to wait for one.
     pub is_busy: bool,
     /// This node is unwilling to lead to lead only because its syncs or its witnesses are slow.
@@ -118,7 +119,7 @@ impl NodeView {
             leaders: 0,
             topics_with_excess_eras: BTreeSet::new(),
             restamp_progress: RestampProgress::default(),
-            is_resealed: false,
+            single_keys: SingleKeys::Anywhere,
             is_busy: false,
             is_only_slow: false,
             hung_sync: None,

@@ -7,7 +7,9 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use runnel_model::cold::{ColdWork, NewExtent, OwnedKey, PackId, PackKind, PackOrder, Packed, turns_cold};
+use runnel_model::cold::{
+    ColdWork, NewExtent, OwnedKey, PackId, PackKind, PackOrder, Packed, SingleKeys, turns_cold,
+};
 use runnel_model::command::Command;
 use runnel_model::storage::JobId;
 use runnel_model::time::Instant;
@@ -35,8 +37,10 @@ pub struct Archiving {
     resealing: Passes,
     /// A checkpoint shows every extent with a single key once it has this entry, which is of the leader's own term.
     reseals_from: Option<u64>,
-    /// The present pass that reseals may have met an extent with a single key.
-    has_met_single_key: bool,
+    /// Where the present pass that reseals has met extents with a single key.
+    met: SingleKeys,
+    /// The same for the last whole pass.
+    single_keys: SingleKeys,
     has_logged_resealed: bool,
     /// The number of the last pack that this leader has logged.
     logged: Option<u64>,
@@ -78,6 +82,10 @@ struct Logging {
 }
 
 impl Archiving {
+    pub fn single_keys(&self) -> &SingleKeys {
+        &self.single_keys
+    }
+
     pub fn due(&self) -> Due {
         match self.stage {
             Stage::Resting => Due::AnyTickFrom(self.rests_until),
@@ -177,16 +185,20 @@ impl Archiving {
         cx.timers.arm(Timer::Archiving);
         self.stage = Stage::Resting;
         let passes = if kind == PackKind::Move { &mut self.moving } else { &mut self.resealing };
-        let Some(Packed { mut extents, last, records, are_all_chained }) = packed else {
+        let Some(Packed { mut extents, last, records, single_keys }) = packed else {
             return passes.back_off(cx.now);
         };
         passes.rests_until = cx.now + TIME_PER_RECORD * records * cx.view.leaders as u32;
         passes.ended_at = last.is_none().then_some(cx.now);
-        passes.after = last;
+        let begins_pass = std::mem::replace(&mut passes.after, last).is_none();
         if kind == PackKind::Move || !extents.is_empty() {
             passes.backoff = Duration::ZERO;
         }
-        self.has_met_single_key |= kind == PackKind::Reseal && !are_all_chained;
+        match kind {
+            PackKind::Reseal if begins_pass => self.met = single_keys,
+            PackKind::Reseal => self.met.widen(single_keys),
+            PackKind::Move => {}
+        }
         // The index learns of a split only with the next checkpoint.
         extents.retain(|new| cx.state.summary.owns(new.channel.key()));
         if extents.is_empty() {
@@ -202,7 +214,8 @@ impl Archiving {
         if kind == PackKind::Move || self.resealing.after.is_some() {
             return;
         }
-        if std::mem::take(&mut self.has_met_single_key) {
+        self.single_keys.narrow(std::mem::take(&mut self.met));
+        if self.single_keys != SingleKeys::NOWHERE {
             self.resealing.back_off(cx.now);
         } else {
             self.has_logged_resealed = true;

@@ -220,7 +220,7 @@ impl Leader {
 
     /// What the control group is told of a shard.
     pub fn topics_in_force(&self, summary: &Summary) -> TopicsInForce {
-        self.parts.restamps.topics_in_force(self.shard, summary)
+        self.parts.restamps.topics_in_force(self.shard, summary, self.parts.archiving.single_keys())
     }
 
     pub fn set_voters_room(&mut self, voters: VotersRoom) {

@@ -17,7 +17,7 @@ use std::collections::{BTreeMap, VecDeque};
 use bytes::Bytes;
 use runnel_cluster::peer::TopicsInForce;
 use runnel_model::channel::{Extent, Key, Record};
-use runnel_model::cold::ColdExtent;
+use runnel_model::cold::{ColdExtent, SingleKeys};
 use runnel_model::command::Command;
 use runnel_model::ids::{LogTime, TopicId};
 use runnel_model::message::Stored;
@@ -174,13 +174,22 @@ pub struct Restamps {
 
 impl Restamps {
     /// What the control group is told of a shard.
-    pub fn topics_in_force(&self, ShardId(shard): ShardId, summary: &Summary) -> TopicsInForce {
+    pub fn topics_in_force(
+        &self,
+        ShardId(shard): ShardId,
+        summary: &Summary,
+        found: &SingleKeys,
+    ) -> TopicsInForce {
         let unsplit = self.unsplit_topics.iter().map(|(topic, it)| (topic.0, it.split_version)).collect();
         TopicsInForce {
             shard,
             version: summary.topics_version,
             unsplit,
-            has_single_keys: summary.may_have_single_keys(),
+            has_single_keys: summary.may_have_single_keys() && *found != SingleKeys::NOWHERE,
+            single_key_topics: match found {
+                SingleKeys::Anywhere => Vec::new(),
+                SingleKeys::OnlyIn(topics) => topics.iter().copied().collect(),
+            },
         }
     }
 

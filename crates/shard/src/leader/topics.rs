@@ -270,7 +270,7 @@ pub fn confirmed_description(cx: &LeaderContext) -> Cluster {
 /// Refuses a longer `idle` or a new group while a shard has too many of the topic's eras. Other changes pile up no
 /// eras, and an operator may need them to make the room that the recount is waiting for.
 ///
-/// It also refuses a new group while an extent may have a [single key](runnel_model::cold), which that group's commits would cut.
+/// It also refuses a new group while one of the topic's extents may have a [single key](runnel_model::cold), which that group's commits would cut.
 pub fn check_topic_change(call: &Admin, cx: &LeaderContext) -> Result<(), Error> {
     let NodeView { peers, cluster, topics_with_excess_eras: own, .. } = cx.view;
     let Some(admin::Kind::SetTopic(change)) = &call.kind else { return Ok(()) };
@@ -278,9 +278,9 @@ pub fn check_topic_change(call: &Admin, cx: &LeaderContext) -> Result<(), Error>
     let is_new =
         |name: &String| topic.group(name.as_bytes()).is_none() || change.remove_groups.contains(name);
     let adds_group = change.add_groups.iter().any(is_new);
-    if adds_group && !cluster.bucket.is_empty() && !cx.view.is_resealed {
-        let why = "a group can't be added until every shard has said that it has no packs of an earlier release \
-                   left; add it later, and see `runnel cluster status`";
+    if adds_group && !cluster.bucket.is_empty() && cx.view.single_keys.may_be_in(topic.id) {
+        let why = "a group can't be added until every shard has said that this topic has no packs of an earlier \
+                   release left; add it later, and if this lasts, mend the pack or the bucket that a node's log names";
         return Err(Error::new(Code::Unavailable, why));
     }
     let leaves_era = change.idle > Some(topic.idle) || adds_group;

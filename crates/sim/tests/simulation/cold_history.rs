@@ -625,6 +625,55 @@ fn no_group_is_added_until_every_extent_with_a_single_key_has_been_resealed() {
     });
 }
 
+#[test]
+fn a_damaged_pack_with_single_keys_keeps_new_groups_out_of_its_own_topic_only() {
+    play_with_trims(|world, client| {
+        world.write_old_packs();
+        converse(world, client, &chat(), 2);
+        await_cold(world, 2);
+        let lost = world.lose_packs();
+        converse(world, client, &feed("chat"), 2);
+        await_cold(world, 4);
+        let add_group = |world: &mut World, topic: &str, group: &str| {
+            let change =
+                TopicChange { name: topic.into(), add_groups: vec![group.into()], ..TopicChange::default() };
+            world.ask(client, Operation::SetTopic(change))
+        };
+        // The second round's leaders have to find the damage anew.
+        for group in ["late", "later"] {
+            [A, B, C].into_iter().for_each(|node| world.kill(node));
+            world.heal();
+            assert_eq!(add_group(world, "default", group), Err(Code::Unavailable));
+            world.run_for(seconds(40));
+            assert_eq!(add_group(world, "feeds", group), Ok(()));
+            assert_eq!(add_group(world, "default", group), Err(Code::Unavailable));
+        }
+        world.return_packs(lost);
+        world.run_until("all is resealed", seconds(90), |world| total(world, UNRESEALED_SHARDS) == 0);
+        world.run_for(seconds(3));
+        assert_eq!(add_group(world, "default", "late"), Ok(()));
+    });
+}
+
+#[test]
+fn a_key_that_was_cut_before_the_upgrade_is_waited_for_and_goes_with_its_channel_while_the_bucket_fails() {
+    play_with_bucket(|world, client| {
+        cut_single_key(world, client);
+        world.set_bucket_health(BucketHealth::Failing);
+        world.upgrade_packs();
+        assert_eq!(world.ask(client, Operation::Erase), Ok(()));
+        world.run_for(seconds(30));
+        for erasure in [A, B, C].map(|node| world.erasure(node).unwrap()) {
+            assert!(erasure.erased_before < world.cluster().erase_before);
+            assert_eq!(erasure.obstacle(), Obstacle::Bucket);
+        }
+        assert_eq!(disks_with_each_key(world), [3]);
+        delete(world, client, &chat());
+        world.erase(client);
+        assert_eq!(disks_with_each_key(world), [0]);
+    });
+}
+
 /// These are the changelog's steps for a topic whose extents are due to be cut by time.
 #[test]
 fn a_single_key_is_not_cut_by_time_while_its_history_is_never() {
