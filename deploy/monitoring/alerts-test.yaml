@@ -262,6 +262,18 @@ tests:
           - exp_labels: { severity: critical, instance: a, file: token_keys }
             exp_annotations: { summary: "a can't use its token_keys file" }
 
+  - name: an audit log that drops an administrator's line is told of
+    interval: 1m
+    input_series:
+      - { series: 'runnel_audit_dropped_lines_total{instance="a"}', values: 0 0 0 7x3 }
+    alert_rule_test:
+      - { alertname: RunnelAuditLinesDropped, eval_time: 2m }
+      - alertname: RunnelAuditLinesDropped
+        eval_time: 4m
+        exp_alerts:
+          - exp_labels: { severity: critical, instance: a }
+            exp_annotations: { summary: "a has dropped lines of its audit log" }
+
   - name: damage is told though it is repaired
     interval: 1m
     input_series:

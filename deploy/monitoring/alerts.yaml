@@ -150,6 +150,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} can't use its {{ $labels.file }} file"
 
+      # An administrator has done something of which the audit log has only a count.
+      - alert: RunnelAuditLinesDropped
+        expr: increase(runnel_audit_dropped_lines_total[15m]) > 0
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} has dropped lines of its audit log"
+
       - alert: RunnelChannelsParked
         expr: sum by (job, topic) (runnel_parked_channels) > 0
         for: 5m

@@ -10,17 +10,32 @@ use axum::http::{HeaderMap, HeaderValue, StatusCode, header};
 use axum::middleware::Next;
 use axum::response::Response;
 use runnel_auth::{Action, Scope};
+use runnel_node::audit::Act;
 use tokio::sync::Semaphore;
 
+use crate::audit::{self, Origin};
+use crate::listener::Exchange;
 use crate::{Config, Problem};
 
 /// Nothing runs or is fetched but the server's own files, no text becomes markup, and no other page can frame one.
 const POLICY: &str = "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; connect-src 'self'; \
     base-uri 'none'; form-action 'none'; frame-ancestors 'none'; require-trusted-types-for 'script'";
 
-/// The subject of the caller's token, where there are tokens.
+/// Whoever has been let into the console.
 #[derive(Clone)]
-pub struct Subject(pub Option<String>);
+pub struct Operator {
+    /// Of the token, where there are tokens.
+    pub subject: Option<String>,
+    address: Option<IpAddr>,
+    config: Arc<Config>,
+}
+
+impl Operator {
+    pub fn report(&self, act: Act) {
+        let origin = Origin { subject: self.subject.as_deref(), address: self.address, via: "console" };
+        audit::report(&self.config, origin, act, None);
+    }
+}
 
 pub fn bearer(headers: &HeaderMap) -> Option<&str> {
     let (scheme, token) = headers.get(header::AUTHORIZATION)?.to_str().ok()?.split_once(' ')?;
@@ -41,17 +56,19 @@ pub async fn check_admin(
     mut request: Request,
     next: Next,
 ) -> Result<Response, Problem> {
-    let mut subject = None;
+    let (mut subject, mut verdict) = (None, Ok(()));
     if let Some(keys) = &config.token_keys {
         let token = bearer(request.headers()).unwrap_or("");
-        let grants = in_turn(|| keys.verify(token)).await;
-        let grants = grants.map_err(|error| Problem::new(StatusCode::UNAUTHORIZED, error.message))?;
-        grants
-            .check(Action::Admin, Scope::Cluster)
-            .map_err(|error| Problem::new(StatusCode::FORBIDDEN, error.message))?;
-        subject = Some(grants.subject);
+        verdict = in_turn(|| keys.verify(token)).await.and_then(|grants| {
+            subject = Some(grants.subject.clone());
+            grants.check(Action::Admin, Scope::Cluster)
+        });
     }
-    request.extensions_mut().insert(Subject(subject));
+    let address = request.extensions().get::<Arc<Exchange>>().expect("the listener adds it").address;
+    audit::report_admin_route(&config, (subject.as_deref(), address), request.uri(), verdict.as_ref().err());
+    let status = if subject.is_some() { StatusCode::FORBIDDEN } else { StatusCode::UNAUTHORIZED };
+    verdict.map_err(|error| Problem::new(status, error.message))?;
+    request.extensions_mut().insert(Operator { subject, address, config });
     Ok(next.run(request).await)
 }
 

@@ -4,6 +4,7 @@
 //! own node by the [`Vitals`], and the rest of the cluster only as any client does.
 
 mod access;
+mod audit;
 mod backlogs;
 mod console;
 mod listener;
@@ -57,7 +58,9 @@ pub struct Config {
     pub tls: Option<Arc<Credentials>>,
     /// With these, streams need a token, and the console and the metrics an admin's.
     pub token_keys: Option<Arc<Verifier>>,
-    /// The metrics need none even then.
+    /// Where it reports administrators' requests and refusals of rights.
+    pub audit_log: Option<Arc<runnel_node::AuditLog>>,
+    /// The metrics need no token.
     /// The comment on `--open-metrics` in `serve.rs` says what that gains, and when it is safe (journal 127).
     pub open_metrics: bool,
     /// The most connections, if the limit on open files allows them.

@@ -18,7 +18,7 @@ use prometheus_client::registry::Registry;
 use runnel_auth::KeyFile;
 use runnel_client::diagnosis::{Cause, Diagnosis};
 use runnel_client::{Cluster, NodeStatus, ReplicaRole, ReplicaStatus};
-use runnel_node::WorkerTimes;
+use runnel_node::{AuditCounts, WorkerTimes};
 use runnel_proto::timing::BOUNDS;
 use runnel_proto::wire::{PoolCensus, Timing, TopicCensus};
 
@@ -169,6 +169,7 @@ struct Scrape {
     stream_requests: BTreeMap<u16, u64>,
     http: Figures,
     key_file: KeyFile,
+    audit: AuditCounts,
     has_refused_tls_files: bool,
     certificate_time_left: Option<Duration>,
     /// In milliseconds, by topic.
@@ -187,6 +188,7 @@ pub async fn scrape(
     let (state, status) = probes::look(&config.vitals).await;
     let cluster = config.vitals.cluster();
     let key_file = config.token_keys.as_ref().map(|keys| keys.key_file()).unwrap_or_default();
+    let audit = config.audit_log.as_ref().map(|log| log.counts()).unwrap_or_default();
     let has_refused_tls_files = config.tls.as_ref().is_some_and(|tls| tls.has_refused_files());
     let certificate_time_left = config.tls.as_ref().map(|tls| tls.time_left());
     let backlogs_by_topic = status.as_ref().map(|status| backlogs.look(&config, status)).unwrap_or_default();
@@ -201,6 +203,7 @@ pub async fn scrape(
         stream_requests: tally.by_status(),
         http: connection_table.figures(),
         key_file,
+        audit,
         has_refused_tls_files,
         certificate_time_left,
         backlogs_by_topic,
@@ -235,6 +238,11 @@ impl Collector for Scrape {
             unwritten_bytes as f64,
         )?;
         page.counter("http_cuts", "Answers given up because their callers did not read.", cuts)?;
+        let AuditCounts { written, waiting, dropped, dropped_refusals } = self.audit;
+        page.counter("audit_lines", "Lines written to the audit log.", written)?;
+        page.gauge("audit_waiting_lines", "Lines that its sink has yet to take.", waiting as f64)?;
+        page.counter("audit_dropped_lines", "Allowed calls that the audit log had no room for.", dropped)?;
+        page.counter("audit_dropped_refusals", "Refusals that it has only counted.", dropped_refusals)?;
         let refused = [("token_keys", self.key_file.is_refused), ("tls", self.has_refused_tls_files)];
         page.gauges(
             "file_refused",

@@ -63,6 +63,8 @@ pub struct Config {
     pub limits: Limits,
     /// With these it lets in only clients that have an access token, or a node's certificate.
     pub token_keys: Option<Arc<Verifier>>,
+    /// Where it reports administrators' calls and refusals of rights.
+    pub audit_log: Option<Arc<crate::AuditLog>>,
     /// What each client may ask.
     pub per_connection: PerConnection,
 }

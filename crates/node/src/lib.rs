@@ -6,6 +6,7 @@
 //! at the start.
 
 mod acceptor;
+mod audit_log;
 mod bucket_mark;
 mod canvass;
 mod config;
@@ -45,6 +46,7 @@ use std::sync::atomic::AtomicBool;
 use runnel_proto::NodeId;
 use runnel_store::{Folder, Identity};
 
+pub use audit_log::{AuditCounts, AuditLog};
 pub use config::{Config, check_founders};
 pub use init::{InitError, init};
 pub use limits::{Limits, Sockets};
@@ -52,6 +54,7 @@ pub use lobby::{Lobby, Ticket};
 use process::Process;
 pub use runnel_model::ids::SubjectId;
 pub use runnel_model::shares::{self, Shares};
+pub use runnel_shard::audit;
 pub use vitals::{End, Phase, Vitals, WorkerTimes};
 
 /// Why a node has stopped.

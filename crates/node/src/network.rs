@@ -69,6 +69,7 @@ pub struct Network {
     /// It has been left with connections to accept.
     is_knocked_at: bool,
     tls: Option<Arc<Credentials>>,
+    audit_log: Option<Arc<crate::AuditLog>>,
     limits: Limits,
     room: Room,
     sockets: Arc<crate::Sockets>,
@@ -128,6 +129,7 @@ impl Network {
             listener,
             is_knocked_at: false,
             tls: config.tls.clone(),
+            audit_log: config.audit_log.clone(),
             limits: config.limits,
             room: config.limits.room(config.tls.is_some(), 0),
             sockets: config.vitals.sockets(),
@@ -277,6 +279,9 @@ impl Network {
                         let id = ConnectionId(self.clients_so_far << KEY_BITS | key as u64);
                         connection.party = Party::Client(id);
                         broker.handle_connected(id);
+                        if let Some(log) = &self.audit_log {
+                            broker.audit(id, log.trail(&connection.link));
+                        }
                         if connection.link.is_node {
                             broker.handle_node_certificate(id);
                         }

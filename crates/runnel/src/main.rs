@@ -1,6 +1,7 @@
 //! The one binary: a node, a cluster to play with, a client for people and scripts, and the tools that
 //! measure and judge a cluster. `docs/reference/cli.md` describes the commands.
 
+mod audit;
 mod backup;
 mod calls;
 mod certs;

@@ -177,6 +177,10 @@ pub struct Settings {
         help_heading = "Security"
     )]
     pub token_audience: Vec<String>,
+    /// Where administrators' calls and refusals of rights are written: a file outside --data, `-` for standard output, or
+    /// `off` [default: `-` with --token-keys, and otherwise `off`]
+    #[arg(long, env = "RUNNEL_AUDIT_LOG", value_name = "FILE", value_parser = any_path, help_heading = "Security")]
+    pub audit_log: Option<PathBuf>,
     /// The most clients [default: 50000]
     #[arg(long, env = "RUNNEL_MAX_CONNECTIONS", value_name = "N", help_heading = "Limits")]
     pub max_connections: Option<usize>,
@@ -245,6 +249,9 @@ impl Settings {
             &mut settings.token_keys,
         ] {
             *path = path.take().map(|path| file.with_file_name("").join(path));
+        }
+        if let Some(log) = settings.audit_log.as_mut().filter(|log| crate::audit::is_file(log)) {
+            *log = file.with_file_name("").join(&log);
         }
         Ok(settings)
     }
@@ -325,9 +332,14 @@ impl Settings {
         ] {
             text.take_if(|text| text.is_empty());
         }
-        for path in
-            [&mut self.tls, &mut self.tls_cert, &mut self.tls_key, &mut self.tls_ca, &mut self.token_keys]
-        {
+        for path in [
+            &mut self.tls,
+            &mut self.tls_cert,
+            &mut self.tls_key,
+            &mut self.tls_ca,
+            &mut self.token_keys,
+            &mut self.audit_log,
+        ] {
             path.take_if(|path| path.as_os_str().is_empty());
         }
         for list in [&mut self.peers, &mut self.join, &mut self.http_hosts, &mut self.http_origins] {
@@ -364,6 +376,7 @@ impl Settings {
             tls_ca: self.tls_ca.or(fallback.tls_ca),
             tls_node_name: self.tls_node_name.or(fallback.tls_node_name),
             token_keys: self.token_keys.or(fallback.token_keys),
+            audit_log: self.audit_log.or(fallback.audit_log),
             token_issuer: if self.token_issuer.iter().all(String::is_empty) {
                 fallback.token_issuer
             } else {
@@ -396,7 +409,9 @@ pub fn run(Args { mut settings, config }: Args) -> Result<()> {
         settings = settings.or(fallback, |name| env::var_os(name).is_some_and(|value| !value.is_empty()));
     }
     log_to_stderr(settings.log_format.unwrap_or_default())?;
-    let config = configure(settings.clone())?;
+    let mut config = configure(settings.clone())?;
+    let audit_log = crate::audit::start(settings.audit_log.as_deref(), &config)?;
+    config.audit_log = audit_log.clone();
     raise_open_file_limit();
     give_memory_back_soon();
     let stop = Arc::new(AtomicBool::new(false));
@@ -410,6 +425,7 @@ pub fn run(Args { mut settings, config }: Args) -> Result<()> {
     let ended = runnel_node::run(config, stop.clone());
     stop.store(true, Ordering::Relaxed);
     http.into_iter().for_each(runnel_http::Server::finish);
+    audit_log.iter().for_each(|log| log.finish());
     ended?;
     crate::log::finish();
     Ok(())
@@ -439,6 +455,7 @@ fn serve_http(
         data: node.data.clone(),
         client,
         token_keys: node.token_keys.clone(),
+        audit_log: node.audit_log.clone(),
         open_metrics: settings.open_metrics,
         max_connections: settings
             .max_http_connections
@@ -476,6 +493,7 @@ fn configure(settings: Settings) -> Result<runnel_node::Config> {
         insecure: settings.insecure,
         limits: settings.limits(),
         token_keys: settings.verifier()?,
+        audit_log: None,
         per_connection: settings.per_connection(),
         listen: settings.listen.unwrap_or_else(|| DEFAULT_LISTEN.into()),
         data: settings

@@ -433,6 +433,7 @@ export interface Hello {
   relayId: bigint;
   hungUpOf: bigint;
   relayedBy: number[];
+  relayedFor: string[];
   takesDiffs: boolean;
 }
 
@@ -2081,6 +2082,7 @@ function createBaseHello(): Hello {
     relayId: 0n,
     hungUpOf: 0n,
     relayedBy: [],
+    relayedFor: [],
     takesDiffs: false,
   };
 }
@@ -2132,6 +2134,9 @@ export const Hello: MessageFns<Hello> = {
         writer.uint32(v);
       }
       writer.join();
+    }
+    for (const v of message.relayedFor) {
+      writer.uint32(1466).string(v!);
     }
     if (message.takesDiffs !== false) {
       writer.uint32(15040).bool(message.takesDiffs);
@@ -2241,6 +2246,14 @@ export const Hello: MessageFns<Hello> = {
             }
 
             break;
+          }
+          case 183: {
+            if (tag !== 1466) {
+              break;
+            }
+
+            message.relayedFor.push(reader.string());
+            continue;
           }
           case 1880: {
             if (tag !== 15040) {

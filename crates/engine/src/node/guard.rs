@@ -13,7 +13,8 @@ use runnel_proto::grants::{Action, Grants, Scope};
 use runnel_proto::limits::MAX_NAME_BYTES;
 use runnel_proto::wire::{Hello, Renewed, Request, event, request};
 use runnel_proto::{Code, Error};
-use runnel_shard::context::Verifying;
+use runnel_shard::audit::{Act, Purpose, Trail};
+use runnel_shard::context::{Connection, Verifying};
 
 use super::Node;
 
@@ -43,8 +44,17 @@ pub(super) fn client_of(hello: &Hello) -> Result<ClientId, Error> {
     })
 }
 
+/// Checks a request's rights, and tells the audit log of one that needs any.
+pub(super) fn permit_request(connection: &Connection, kind: &request::Kind) -> Result<(), Error> {
+    let verdict = connection.grants.as_ref().map_or(Ok(()), |grants| check_request(grants, kind));
+    if let Some(act) = Act::of_request(kind) {
+        connection.report(act, verdict.as_ref().err());
+    }
+    verdict
+}
+
 /// Whether a request is for operators of the whole cluster. Each call is checked by its shard's leader.
-pub(super) fn check_request(grants: &Grants, kind: &request::Kind) -> Result<(), Error> {
+fn check_request(grants: &Grants, kind: &request::Kind) -> Result<(), Error> {
     use request::Kind::{
         Call, Cluster, Credit, Deferred, Hello, HungUp, Open, Pass, Ping, Renew, Salvage, Status,
         Unreachable, Vouch,
@@ -72,6 +82,13 @@ impl Node {
             .for_each(|connection| connection.is_node = true);
     }
 
+    /// Has a new connection's calls reported to the audit log.
+    pub fn audit(&mut self, id: ConnectionId, trail: Trail) {
+        if let Some(connection) = self.workers.local().clients.all.get(&id) {
+            _ = connection.shared.trail.set(Box::new(trail));
+        }
+    }
+
     /// A token to verify. The driver answers with [`Node::handle_verified`].
     pub fn poll_credential(&mut self) -> Option<Credential> {
         self.credentials.pop_front()
@@ -97,8 +114,10 @@ impl Node {
             }
             Some(request::Kind::Hello(hello)) if connection.is_node => self.greet(id, hello, None),
             _ => {
+                let error = Code::Unauthenticated.into();
+                connection.report(Act::new("connect", Purpose::Read), Some(&error));
                 self.workers.local_mut().clients.refused_tokens += 1;
-                Err(Code::Unauthenticated.into())
+                Err(error)
             }
         }
     }
@@ -129,6 +148,10 @@ impl Node {
                 false => Err(Code::TokenExpired.into()),
             });
         self.workers.local_mut().clients.refused_tokens += u64::from(verdict.is_err());
+        if let Some(error) = verdict.as_ref().err().filter(|error| error.code() != Code::Overloaded) {
+            let call = if matches!(*verifying, Verifying::Hello { .. }) { "connect" } else { "renew" };
+            self.workers.local().clients.all[&id].report(Act::new(call, Purpose::Read), Some(error));
+        }
         let result = match *verifying {
             Verifying::Hello { hello, early, .. } => {
                 verdict.and_then(|verified| self.admit(id, hello, verified, early))

@@ -36,6 +36,9 @@ impl Node {
         let mut hello = Hello { relay_hops, cluster_id: cluster.id, ..hello.clone() };
         hello.relayed_by.truncate(relay_hops as usize - 1);
         hello.relayed_by.push(self.view.node.0);
+        let trail = self.workers.local().clients.all.get(&id).and_then(|it| it.shared.trail.get());
+        hello.relayed_for.truncate(relay_hops as usize - 1);
+        hello.relayed_for.extend(trail.and_then(|it| it.address()).map(|address| address.to_string()));
         Some(Relay { target, second_relays, hello, early: Vec::new() })
     }
 

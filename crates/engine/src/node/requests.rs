@@ -219,8 +219,8 @@ impl Node {
         if self.view.config.needs_tokens && !is_greeted {
             return self.challenge(id, request).unwrap_or_else(|error| self.dismiss(id, error));
         }
-        if let (Some(grants), Some(kind)) = (&connection.grants, &request.kind)
-            && let Err(error) = guard::check_request(grants, kind)
+        if let Some(kind) = &request.kind
+            && let Err(error) = guard::permit_request(connection, kind)
         {
             self.workers.local_mut().clients.forbidden += 1;
             return self.dismiss(id, error);
@@ -298,6 +298,9 @@ impl Node {
             routes: self.workers.shards().map(Shard::route).filter(|route| route.leader != 0).collect(),
         };
         if let Some(connection) = self.workers.local_mut().clients.all.get_mut(&id) {
+            if let Some(trail) = connection.shared.trail.get() {
+                trail.greet(&hello, grants.is_some());
+            }
             (connection.client, connection.name) = (Some(client), hello.name);
             connection.grants = grants.map(Arc::new);
             connection.is_relayed = hello.relay_hops > 0;

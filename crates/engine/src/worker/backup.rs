@@ -7,6 +7,7 @@ use runnel_model::time::Instant;
 use runnel_proto::grants::{Action, Scope};
 use runnel_proto::wire::{BackupQuery, event};
 use runnel_proto::{Code, Error, ShardId};
+use runnel_shard::audit::Act;
 use runnel_shard::context::{NodeView, Purpose};
 
 use super::Worker;
@@ -19,7 +20,7 @@ impl Worker {
         view: &NodeView,
         now: Instant,
     ) {
-        if let Err(why) = self.admit_backup_query(id) {
+        if let Err(why) = self.admit_backup_query(id, query.id) {
             self.unbind(id, view, now);
             return self.local.clients.dismiss(id, why);
         }
@@ -36,13 +37,13 @@ impl Worker {
         self.local.jobs.push(Job::Backup(job, read));
     }
 
-    fn admit_backup_query(&mut self, id: ConnectionId) -> Result<(), Error> {
+    fn admit_backup_query(&mut self, id: ConnectionId, backup: u64) -> Result<(), Error> {
         let connection = self.local.clients.all.get(&id).filter(|connection| !connection.closing);
         let connection =
             connection.ok_or_else(|| Error::new(Code::Unavailable, "the connection has ended"))?;
-        if let Some(grants) = &connection.grants {
-            grants.check(Action::Admin, Scope::Cluster).inspect_err(|_| self.local.clients.forbidden += 1)?;
-        }
+        let verdict = connection.grants.as_ref().map_or(Ok(()), |it| it.check(Action::Admin, Scope::Cluster));
+        connection.report(Act::of_backup_read(backup), verdict.as_ref().err());
+        verdict.inspect_err(|_| self.local.clients.forbidden += 1)?;
         match self.local.jobs.has_backup_read(id) {
             true => {
                 Err(Error::new(Code::BadRequest, "a connection may have one query of a backup at a time"))

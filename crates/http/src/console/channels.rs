@@ -9,13 +9,14 @@ use axum::http::{StatusCode, Uri};
 use axum::{Extension, Json};
 use futures_util::future::join_all;
 use runnel_client::{ANY_GENERATION, Channel, ChannelInfo, Failure, Position, ShardId, Start};
+use runnel_node::audit::{Act, Purpose};
 use serde::Deserialize;
 use serde_json::{Value, json};
 
 use super::poller::{Poller, Pollers};
 use super::shapes::{Written, describe, message};
 use crate::Problem;
-use crate::access::Subject;
+use crate::access::Operator;
 use crate::roles::{self, Role};
 
 const MESSAGES: u32 = 20;
@@ -48,6 +49,16 @@ impl Named {
         match &self.group {
             Some(group) => channel.for_group(group.clone()),
             None => channel,
+        }
+    }
+
+    fn change(&self, call: &'static str, detail: Value) -> Act<'_> {
+        Act {
+            topic: Some(runnel_proto::name::or_default(self.topic.as_bytes())),
+            channel: Some(self.name.as_bytes()),
+            group: self.group.as_deref().map(str::as_bytes),
+            detail,
+            ..Act::new(call, Purpose::Change)
         }
     }
 
@@ -140,9 +151,10 @@ pub async fn search(
 
 pub async fn suspend(
     State(pollers): State<Pollers>,
-    Extension(by): Extension<Subject>,
+    Extension(by): Extension<Operator>,
     Json(named): Json<Named>,
 ) -> Result<Written, Problem> {
+    by.report(named.change("suspend", Value::Null));
     let (poller, duration) = (pollers.visit()?, named.seconds.map_or(Duration::MAX, Duration::from_secs));
     let role = poller.role(&named.topic).await?;
     if role.for_group(named.group.as_deref().unwrap_or(roles::GROUP)) == Role::Outputs {
@@ -161,9 +173,10 @@ pub async fn suspend(
 
 pub async fn resume(
     State(pollers): State<Pollers>,
-    Extension(by): Extension<Subject>,
+    Extension(by): Extension<Operator>,
     Json(named): Json<Named>,
 ) -> Result<Written, Problem> {
+    by.report(named.change("resume", Value::Null));
     let poller = pollers.visit()?;
     let (client, channel) = (poller.client.clone(), named.channel());
     change(poller, named, by, "resumed".into(), async move { client.resume(channel).await }).await
@@ -171,11 +184,12 @@ pub async fn resume(
 
 pub async fn skip(
     State(pollers): State<Pollers>,
-    Extension(by): Extension<Subject>,
+    Extension(by): Extension<Operator>,
     Json(named): Json<Named>,
 ) -> Result<Written, Problem> {
     let message = named.message.as_deref().unwrap_or_default().parse::<Position>();
     let message = message.map_err(|error| Problem::new(StatusCode::BAD_REQUEST, error.to_string()))?;
+    by.report(named.change("skip", json!({ "message": message.to_string() })));
     let poller = pollers.visit()?;
     let (client, channel, how) =
         (poller.client.clone(), named.channel(), format!("moved past its message {message}"));
@@ -188,7 +202,7 @@ pub async fn skip(
 async fn change<T>(
     poller: Arc<Poller>,
     named: Named,
-    Subject(by): Subject,
+    Operator { subject: by, .. }: Operator,
     how: String,
     call: impl Future<Output = Result<T, Failure>> + Send + 'static,
 ) -> Result<Written, Problem> {

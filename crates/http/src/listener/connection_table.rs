@@ -10,7 +10,7 @@
 use std::collections::BTreeMap;
 use std::net::IpAddr;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Arc, Weak};
+use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
 use futures_util::future::AbortHandle;
@@ -125,6 +125,8 @@ pub struct Seat {
     pub(super) cutter: AbortHandle,
     /// A copy of the table's flag, which spares later requests its lock.
     is_trusted: AtomicBool,
+    /// Known once the caller has spoken.
+    address: OnceLock<IpAddr>,
 }
 
 impl ConnectionTable {
@@ -207,6 +209,7 @@ impl ConnectionTable {
                 key,
                 cutter: task.cutter(),
                 is_trusted: false.into(),
+                address: OnceLock::new(),
             }),
             task,
         )
@@ -312,11 +315,16 @@ impl Seat {
 
     /// The caller has sent its first bytes, and is a stranger until it is trusted.
     pub(super) fn has_spoken(&self, host: IpAddr) {
+        _ = self.address.set(host.to_canonical());
         let mut state = self.connection_table.state.lock();
         state.connections[self.key].stranger = Some(state.strangers.enter(host, |_| self.key));
         if let Some(displaced) = state.strangers.displace_beyond(MAX_STRANGERS) {
             state.cut(displaced);
         }
+    }
+
+    pub(super) fn address(&self) -> Option<IpAddr> {
+        self.address.get().copied()
     }
 
     pub(super) fn trust(&self) {

@@ -1,5 +1,6 @@
 //! One request, from its head until the last of its answer has been written. Handlers find it in the extensions.
 
+use std::net::IpAddr;
 use std::sync::{Arc, OnceLock};
 use std::task::{Context, Poll};
 
@@ -17,6 +18,8 @@ type Condition = Box<dyn Fn() -> Result<(), Error> + Send + Sync>;
 
 pub struct Exchange {
     pub(super) seat: Arc<Seat>,
+    /// The other end of its socket.
+    pub address: Option<IpAddr>,
     key: usize,
     pub(super) cutter: AbortHandle,
     /// Of the task that answers.
@@ -33,6 +36,7 @@ impl Exchange {
     pub(super) fn begin(seat: Arc<Seat>) -> Arc<Exchange> {
         seat.begin(|key| Exchange {
             seat: seat.clone(),
+            address: seat.address(),
             key,
             cutter: tasks::own_cutter(),
             waker: AtomicWaker::new(),

@@ -2,19 +2,22 @@
 //! the caller must have been granted on it.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use axum::http::request::Parts;
 use axum::http::{HeaderMap, HeaderName, Method, StatusCode, Uri};
 use percent_encoding::percent_decode_str;
 use runnel_auth::{Action, Scope};
 use runnel_client::wire::Payer;
-use runnel_client::{Bytes, Channel};
+use runnel_client::{Bytes, Channel, Error};
+use runnel_node::audit::Purpose;
 use runnel_proto::name;
 
-use super::caller::{Caller, Tokens};
-use super::headers;
+use super::caller::Caller;
+use super::{Streams, audited, headers};
+use crate::audit::{self, Origin};
 use crate::listener::Exchange;
-use crate::{Problem, access};
+use crate::{Config, Problem, access};
 
 /// The protocol keeps paths that begin so for subscriptions.
 const RESERVED: &[u8] = b"__ds";
@@ -38,20 +41,26 @@ pub struct Asked {
     topic: Bytes,
     name: Bytes,
     parameters: Vec<(String, String)>,
+    config: Arc<Config>,
+    /// A request has one line in the audit log at most, however often its rights are checked.
+    is_reported: AtomicBool,
 }
 
 impl Asked {
-    pub async fn new(head: Parts, tokens: &Tokens) -> Result<Asked, Problem> {
+    pub async fn new(head: Parts, streams: &Streams) -> Result<Asked, Problem> {
         let Parts { method, uri, headers, mut extensions, .. } = head;
         let parameters: Vec<_> =
             form_urlencoded::parse(uri.query().unwrap_or("").as_bytes()).into_owned().collect();
         // An EventSource can't set a header.
         let token = access::bearer(&headers).or(only(&parameters, "access_token")?);
-        let caller = tokens.admit(token.unwrap_or("")).await?;
         let exchange: Arc<Exchange> = extensions.remove().expect("the listener adds it");
+        let (config, (family, topic, name)) = (streams.config.clone(), target(uri.path()));
+        let caller = streams.tokens.admit(token.unwrap_or("")).await.inspect_err(|error| {
+            let origin = Origin { subject: None, address: exchange.address, via: "http" };
+            audit::report(&config, origin, audited::act(&method, (&topic, &name), &parameters), Some(error));
+        })?;
         exchange.trust();
 
-        let (family, topic, name) = target(uri.path());
         name::check_label("topic", &topic)?;
         name::check_channel(&name)?;
         if name.split(|&byte| byte == b'/').next() == Some(RESERVED) {
@@ -66,19 +75,35 @@ impl Asked {
                 "runnel-private is a header of a message, not of a request; POST the message with format=messages",
             ));
         }
-        Ok(Asked { method, uri, headers, family, caller, exchange, topic, name, parameters })
+        Ok(Asked {
+            method,
+            uri,
+            headers,
+            family,
+            caller,
+            exchange,
+            topic,
+            name,
+            parameters,
+            config,
+            is_reported: false.into(),
+        })
     }
 
     /// The channel, if the caller may do this to it. `consume` is checked for the group that the request names.
     pub fn channel(&self, action: Action) -> Result<Channel, Problem> {
         let scope = Scope::Channel(&self.topic, &self.name);
-        match action {
+        let verdict = match action {
             // A hold's request that names no group is for the group `default`.
             Action::Consume => {
-                self.caller.check_consume(self.parameter("group")?.unwrap_or("").as_bytes(), scope)?
+                self.caller.check_consume(self.parameter("group")?.unwrap_or("").as_bytes(), scope)
             }
-            _ => self.caller.check(action, scope)?,
+            _ => self.caller.check(action, scope),
+        };
+        if action != Action::Send || verdict.is_err() {
+            self.report(action, verdict.as_ref().err());
         }
+        verdict?;
         let channel = Channel::new(self.name.clone()).in_topic(self.topic.clone());
         let payer = match action {
             // A read stores nothing, and live readers share a follow only if their channels are equal. So it names no
@@ -91,6 +116,21 @@ impl Asked {
             Some(payer) => channel.on_behalf_of(&payer),
             None => channel,
         })
+    }
+
+    /// Tells the audit log of a refusal, of a call that needs `admin`, and of an administrator's read.
+    fn report(&self, action: Action, refusal: Option<&Error>) {
+        let is_by_admin = self.caller.administers(Scope::Channel(&self.topic, &self.name));
+        if self.config.audit_log.is_none() || !is_by_admin && refusal.is_none() {
+            return;
+        }
+        let act = audited::act(&self.method, (&self.topic, &self.name), &self.parameters);
+        let is_of_note = refusal.is_some() || action == Action::Admin || act.purpose != Purpose::Change;
+        if is_of_note && !self.is_reported.swap(true, Relaxed) {
+            let origin =
+                Origin { subject: self.caller.subject(), address: self.exchange.address, via: "http" };
+            audit::report(&self.config, origin, act, refusal);
+        }
     }
 
     /// Whether its reads lack what in a conversation is for the handlers.

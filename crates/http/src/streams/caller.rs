@@ -28,6 +28,10 @@ impl Caller {
         self.0.as_ref().map_or(Ok(()), |(_, grants)| grants.check_consume(group, scope))
     }
 
+    pub fn administers(&self, scope: Scope) -> bool {
+        self.0.as_ref().is_none_or(|(_, grants)| grants.allows(Action::Admin, scope))
+    }
+
     pub fn consumes_in_any_group(&self, scope: Scope) -> bool {
         self.0.as_ref().is_none_or(|(_, grants)| grants.consumes_in_any_group(scope))
     }

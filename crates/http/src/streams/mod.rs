@@ -4,6 +4,7 @@
 //! own rights are checked here, and nothing that a node's death could lose is kept here.
 
 mod asked;
+mod audited;
 mod body;
 mod caller;
 mod chunk;
@@ -101,7 +102,7 @@ async fn answer(streams: &Streams, request: Request) -> Result<Response, Problem
     let (head, body) = leftovers::clear_away(request).into_parts();
     // What arrives of a body is kept until somebody takes it, and those of other methods are never asked for.
     let body = Some(body).filter(|_| matches!(head.method, Method::PUT | Method::POST)).unwrap_or_default();
-    let asked = Asked::new(head, &streams.tokens).await?;
+    let asked = Asked::new(head, streams).await?;
     if let Err(refusal) = admit(streams, &asked) {
         return if asked.method == Method::GET {
             live::resume(streams, &asked, async { Err(refusal) }).await

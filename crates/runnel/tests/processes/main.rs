@@ -7,6 +7,7 @@ mod harness;
 mod alone;
 mod appends;
 mod archives;
+mod audit_log;
 mod backups;
 mod bad_input;
 mod bounds;

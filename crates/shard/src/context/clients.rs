@@ -25,6 +25,7 @@ use super::buffers::SpareBuffers;
 use super::connection::SharedConnection;
 use super::relay::Relay;
 use super::{Lane, Shared};
+use crate::audit::Act;
 use crate::state::HoldId;
 
 /// How much one iteration of the engine serves from memory to holds, and again to calls, so that live messages go between.
@@ -138,6 +139,13 @@ pub struct Connection {
 }
 
 impl Connection {
+    /// Tells the audit log of a request, if there is such a log.
+    pub fn report(&self, act: Act, refusal: Option<&Error>) {
+        if let Some(trail) = self.shared.trail.get() {
+            trail.report(self.grants.as_deref(), act, refusal);
+        }
+    }
+
     fn turn_users(&self) -> usize {
         self.shared.holds.get() + self.shared.follows.get() + self.shared.waiting_pages.get()
     }

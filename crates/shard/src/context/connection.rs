@@ -4,12 +4,14 @@
 //! it, with its own output and ready set. The limits of a connection must not grow with the number of workers, so
 //! whatever counts against them is here.
 
+use std::sync::OnceLock;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
 
 use runnel_model::time::Instant;
 
 use super::shared::{Shared, SharedCount, SharedInstant};
+use crate::audit::Trail;
 
 /// The most workers that a node can have, because a set of them is one word.
 pub const MAX_WORKERS: usize = u64::BITS as usize;
@@ -29,6 +31,8 @@ pub struct SharedConnection {
     pub acknowledged_at: SharedInstant,
     /// When its relay last said that its machine acknowledges nothing.
     pub unreachable_at: SharedInstant,
+    /// Set on a node that has an audit log.
+    pub trail: OnceLock<Box<Trail>>,
     pub(super) backlog: Backlog,
     cluster_version: AtomicU64,
     takes_diffs: AtomicBool,

@@ -18,6 +18,7 @@ use runnel_proto::wire::{Attach, Call, Join, Send, Suspend, call, suspend};
 use runnel_proto::{Code, Error, ShardId, Token, limits};
 
 use super::appends::{answers_turns, encode_skip};
+use super::audited;
 use super::bindings::Binding;
 use super::deferred::DeferredCall;
 use super::intake::{Leave, check_intake, take_share};
@@ -160,8 +161,10 @@ impl Leading<'_> {
             && !self.lets_go(reply_to, call, kind)
         {
             self.cx.local.clients.forbidden += 1;
+            audited::report(reply_to.connection, call, kind, Some(&error), &self.cx);
             return Err(error);
         }
+        audited::report_allowed(reply_to.connection, call, kind, &self.cx);
         check_room(reply_to.connection, kind, &self.cx)
     }
 

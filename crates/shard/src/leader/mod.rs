@@ -15,6 +15,7 @@ mod abandonment;
 mod answers;
 mod appends;
 mod archiving;
+mod audited;
 mod bindings;
 mod budget;
 mod calls;

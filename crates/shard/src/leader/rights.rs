@@ -46,15 +46,27 @@ fn check(grants: &Grants, cluster: &Cluster, call: &Call, kind: &call::Kind) -> 
 /// Whoever may send to a conversation may stop its turns, and its servers compact the index of its folder.
 fn check_effects(grants: &Grants, cluster: &Cluster, call: &Call, effects: &Effects) -> Result<(), Error> {
     let channel = || Scope::Channel(&call.topic, &call.channel);
-    let holds_turns = cluster.topic(&call.topic).is_some_and(|topic| topic.holds_turns)
-        && or_default(&call.group) == DEFAULT.as_bytes();
-    if effects.trim_through.is_some() && !(holds_turns && call.channel.ends_with(TURNS_INDEX.as_bytes())) {
+    if needs_admin_to_trim(cluster, call, effects) {
         grants.check(Action::Admin, channel())?;
     }
     match effects {
-        Effects { group: Some(effects::Group::Wake(_)), trim_through: None } if holds_turns => Ok(()),
+        Effects { group: Some(effects::Group::Wake(_)), trim_through: None }
+            if is_for_turns(cluster, call) =>
+        {
+            Ok(())
+        }
         _ => grants.check_consume(&call.group, channel()),
     }
+}
+
+fn is_for_turns(cluster: &Cluster, call: &Call) -> bool {
+    cluster.topic(&call.topic).is_some_and(|topic| topic.holds_turns)
+        && or_default(&call.group) == DEFAULT.as_bytes()
+}
+
+pub fn needs_admin_to_trim(cluster: &Cluster, call: &Call, effects: &Effects) -> bool {
+    effects.trim_through.is_some()
+        && !(is_for_turns(cluster, call) && call.channel.ends_with(TURNS_INDEX.as_bytes()))
 }
 
 /// A server of turns seldom has `admin`, but must be able to protect its topic. It may do that only once, because

@@ -11,7 +11,6 @@ mod shapes;
 use super::asked::{Asked, Family};
 use super::live;
 use crate::Problem;
-#[cfg(test)]
 pub use calls::CALLS;
 pub use calls::make_call;
 pub use reader::read;

@@ -1,0 +1,132 @@
+//! The audit log: one JSON line for each [`Record`], on standard output or in a file outside the data folder.
+//!
+//! Whoever reports a call only adds a line to a bounded [queue](queue), and one thread writes. So a sink that blocks or
+//! fails delays no call. What finds no room is counted, and the count is written as a line of its own.
+
+mod line;
+mod queue;
+mod sink;
+
+use std::path::Path;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+use std::{fmt, io};
+
+use parking_lot::{Condvar, Mutex};
+use runnel_shard::audit::{Auditor, Record, Trail};
+
+pub use queue::AuditCounts;
+use queue::Queue;
+use sink::Sink;
+
+use crate::link::Link;
+
+/// How often the counts of repeated polls and of dropped lines are written, and the file is synced.
+const PERIOD: Duration = Duration::from_secs(10);
+/// After a failed write.
+const RETRY_PAUSE: Duration = Duration::from_millis(100);
+/// How long a process that is ending waits for its last lines to be written.
+const LAST_PATIENCE: Duration = Duration::from_secs(2);
+
+/// A node's audit log.
+pub struct AuditLog {
+    queue: Mutex<Queue>,
+    has_lines: Condvar,
+    is_written: Condvar,
+}
+
+impl AuditLog {
+    /// Starts writing to `file`, or else to standard output. Every line names the node as `node`.
+    pub fn start(file: Option<&Path>, node: &str) -> io::Result<Arc<AuditLog>> {
+        let sink = Sink::open(file)?;
+        let queue = Mutex::new(Queue::new(node));
+        let log = Arc::new(AuditLog { queue, has_lines: Condvar::new(), is_written: Condvar::new() });
+        let own = log.clone();
+        std::thread::Builder::new().name("audit".into()).spawn(move || own.write_lines(sink))?;
+        Ok(log)
+    }
+
+    /// For a client's new connection.
+    pub(crate) fn trail(self: &Arc<Self>, link: &Link) -> Trail {
+        let address = link.outlet.stream.peer_addr().ok().map(|address| address.ip().to_canonical());
+        Trail::new(self.clone(), address, link.is_node)
+    }
+
+    /// For the metrics.
+    pub fn counts(&self) -> AuditCounts {
+        self.queue.lock().counts()
+    }
+
+    /// Gives the sink a little time to take the last lines, and says in the node's own log how many it has not.
+    pub fn finish(&self) {
+        let mut queue = self.queue.lock();
+        queue.end_period(false);
+        self.has_lines.notify_one();
+        self.is_written.wait_while_for(&mut queue, |queue| queue.counts().waiting > 0, LAST_PATIENCE);
+        let AuditCounts { waiting, dropped, .. } = queue.counts();
+        if waiting > 0 {
+            tracing::error!(unwritten = waiting, dropped, "the audit log has not taken its last lines");
+        }
+    }
+
+    fn write_lines(&self, mut sink: Sink) {
+        let mut period_ends = Instant::now() + PERIOD;
+        let mut is_short_of_room = false;
+        loop {
+            let mut queue = self.queue.lock();
+            self.has_lines.wait_while_until(&mut queue, |queue| queue.counts().waiting == 0, period_ends);
+            let is_period_over = Instant::now() >= period_ends;
+            if is_period_over {
+                queue.end_period(is_short_of_room);
+                period_ends = Instant::now() + PERIOD;
+            }
+            let lines = queue.take();
+            drop(queue);
+
+            sink.follow_rotation();
+            is_short_of_room = sink.is_short_of_room();
+            for line in lines {
+                let is_kept = !(line.is_refusal() && is_short_of_room);
+                if is_kept {
+                    write_until_taken(&mut sink, line.text.as_bytes());
+                }
+                self.queue.lock().settle(&line, is_kept);
+            }
+            self.is_written.notify_all();
+            if is_period_over {
+                sink.sync();
+            }
+        }
+    }
+}
+
+fn write_until_taken(sink: &mut Sink, mut rest: &[u8]) {
+    let mut has_complained = false;
+    while !rest.is_empty() {
+        match sink.write(rest) {
+            Ok(count) => rest = &rest[count..],
+            Err(error) => {
+                if error.kind() != io::ErrorKind::WouldBlock && !std::mem::replace(&mut has_complained, true)
+                {
+                    tracing::error!(%error, "can't write the audit log; its lines wait, as far as there is room");
+                }
+                std::thread::sleep(RETRY_PAUSE);
+                sink.follow_rotation();
+            }
+        }
+    }
+}
+
+impl Auditor for AuditLog {
+    fn record(&self, record: &Record) {
+        if self.queue.lock().add(record) {
+            self.has_lines.notify_one();
+        }
+    }
+}
+
+impl fmt::Debug for AuditLog {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        formatter.write_str("AuditLog")
+    }
+}
