@@ -121,6 +121,35 @@ async def test_a_version_that_a_restore_has_undone_conflicts_and_a_new_one_does_
         assert (await save(store, task(COMPLETED), new)).is_after(new)
 
 
+async def test_a_subscription_from_a_version_that_a_restore_has_undone_raises(tmp_path: Path) -> None:
+    program, archive, restored = os.environ["RUNNEL"], str(tmp_path / "archive"), tmp_path / "restored"
+    async with node(tmp_path / "original") as client:
+        store = RunnelTaskStore(client)
+        kept = await save(store, task(WORKING, "kept"))
+        subprocess.run([program, "backup", "--to", archive, "--servers", ADDRESS], check=True)
+        lost = await save(store, task(WORKING, "lost"), kept)
+        of_lost_task = await save(store, task(WORKING, task_id="later"))
+    place = ["--address", ADDRESS, "--data", str(restored)]
+    subprocess.run([program, "restore", "--as-copy", "--from", archive, *place], check=True)
+    async with node(restored) as client:
+        store = RunnelTaskStore(client)
+
+        async def versions(task_id: str, after: TaskVersion) -> list[TaskVersion]:
+            events = RunnelTaskEventStream(store).subscribe(task_id, after=after, context=CONTEXT)
+            return [each.version async for each in events]
+
+        new = await save(store, task(WORKING, "new"), kept)
+        with pytest.raises(runnel.Refused, match="has been restored"):
+            await versions("task", lost)
+        with pytest.raises(TaskNotFoundError):
+            await versions("later", of_lost_task)
+        # A task that had no room for its end has a version beyond its last record.
+        await store._log("task", CONTEXT).close("any")
+        failed = (await store.get("task", CONTEXT)).version
+        assert await versions("task", kept) == [new, failed]
+        assert await versions("task", failed) == []
+
+
 async def test_a_cancel_needs_no_version_but_does_not_change_a_terminal_or_absent_task(
     store: RunnelTaskStore,
 ) -> None:

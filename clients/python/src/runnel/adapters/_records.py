@@ -130,9 +130,10 @@ class RecordLog:
         return records
 
     async def tail(self, after: Position | None) -> AsyncIterator[Record]:
-        """Yields the records after a position as they come, until the channel is closed or gone.
+        """Yields the records after a position as they come, until the channel is closed.
 
-        It raises `Refused` if the topic's history has taken any of them.
+        It raises `Refused` if the topic's history has taken any of them, or if a deletion or a restore has
+        undone the reader's position. A reader that has none yet gets nothing of an absent channel.
         """
         is_start_checked = after is not None
         try:
@@ -140,14 +141,17 @@ class RecordLog:
             async for record in self._records(messages):
                 if not is_start_checked and record.position.seq > 1:
                     await self.check_start()
-                is_start_checked = True
+                after, is_start_checked = record.position, True
                 yield record
         except Refused as error:
             if error.code == Code.BEYOND_END and await self.is_closed():
                 return
             if error.code not in GONE:
                 raise
-            is_start_checked = False
+            await self.check_start()
+            if after is None:
+                return
+            raise
         if not is_start_checked:
             await self.check_start()
 

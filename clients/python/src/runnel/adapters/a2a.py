@@ -223,16 +223,25 @@ class RunnelTaskEventStream(TaskEventStream):
     async def subscribe(
         self, task_id: str, *, after: TaskVersion, context: ServerCallContext | None = None
     ) -> AsyncGenerator[VersionedEvent, None]:
-        """Yields each event after a version, and ends when the task is terminal or is not in the store."""
+        """Yields each event after a version, and ends when the task is terminal.
+
+        It raises `Refused` if a restore has undone the version, and `TaskNotFoundError` if its task is gone.
+        """
         log = self._store._log(task_id, context or ServerCallContext())
         position = None if after.is_missing else _position_of(after)
-        async for record in log.tail(position):
-            position, event = record.position, _decode(record)[1]
-            # The SDK saves a follow-up as a whole task that still waits for input. That event would end
-            # a subscription just as the round that it has waited for begins.
-            is_follow_up = isinstance(event, Task) and event.status.state in INTERRUPTED_TASK_STATES
-            if event is not None and (after.is_missing or not is_follow_up):
-                yield VersionedEvent(event, _version_of(record.position))
+        try:
+            async for record in log.tail(position):
+                position, event = record.position, _decode(record)[1]
+                # The SDK saves a follow-up as a whole task that still waits for input. That event would end
+                # a subscription just as the round that it has waited for begins.
+                is_follow_up = isinstance(event, Task) and event.status.state in INTERRUPTED_TASK_STATES
+                if event is not None and (after.is_missing or not is_follow_up):
+                    yield VersionedEvent(event, _version_of(record.position))
+        except Refused as error:
+            if error.code == Code.NO_SUCH_CHANNEL:
+                # Nothing tells a deletion from a restore of a backup that is older than the task.
+                raise TaskNotFoundError(f"the task {task_id} is no longer stored") from None
+            raise
         # A failure that had no room for a record has the version after the last one.
         if position and (stored := await _load(log)) and _position_of(stored.version) == position.next():
             task = stored.task
