@@ -321,6 +321,42 @@ async def test_the_last_click_outlasts_its_tab(page: Page, tmp_path: Path, absen
     assert await page.evaluate("localStorage.length") == 0
 
 
+@pytest.mark.parametrize(("fault", "is_away"), [("blocked", True), ("full", True), ("blocked", False)])
+async def test_without_the_shared_storage_a_reply_is_sent_at_its_click_or_never(
+    page: Page, tmp_path: Path, fault: str, is_away: bool
+) -> None:
+    if fault == "blocked":
+        await page.context.add_init_script(
+            "Object.defineProperty(globalThis, 'localStorage', { get() { throw new Error('blocked'); } })"
+        )
+    else:
+        await page.evaluate(
+            """for (let size = 1 << 23, key = 0; size; )
+                 try { localStorage.setItem(key++, "x".repeat(size)); } catch { size >>= 1; }"""
+        )
+    if not is_away:
+        await page.add_init_script("delete globalThis.BroadcastChannel")
+    await page.reload()
+    row, other, address = await ask_for_a_refund(page), await page.context.new_page(), page.url
+    await other.goto(address)
+    await expect(other.locator("article")).to_have_attribute("data-status", "waiting")
+    await kill_the_agents_for_now(page, other)
+    await click(page, "Approve")
+    if is_away:
+        await page.goto("about:blank")
+    await click(other, "Decline")
+    await other.close()
+    await page.unroute(CALLS)
+    if is_away:
+        await page.goto(address)
+    await expect(page.locator("main")).to_have_attribute("data-connection", "connected")
+    await expect(row).to_contain_text(re.compile("did not count|completed"))
+    assert refunds(tmp_path) == 0
+    await click(page, "Approve")
+    await expect(row).to_have_attribute("data-status", "completed")
+    assert refunds(tmp_path) == 1
+
+
 async def test_a_closed_tab_s_reply_is_sent_by_no_other_and_expires(page: Page, tmp_path: Path) -> None:
     await ask_for_a_refund(page)
     await kill_the_agents_for_now(page)

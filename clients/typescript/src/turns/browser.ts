@@ -255,6 +255,11 @@ class LastClicks {
     return isStored ? { ...reply, mark } : reply;
   }
 
+  /** Whether the reply would show a later click, even one that this tab was away for. Outside a page there are no tabs. */
+  tracks({ mark }: PendingReply): boolean {
+    return !!mark || !document;
+  }
+
   isOverruled({ mark }: PendingReply): boolean {
     return !!mark && !withSharedStorage((storage) => storage.getItem(mark));
   }
@@ -296,7 +301,8 @@ interface Courier {
  * A page's replies, one for each wait. The user's last click is the only one that is ever sent or repeated.
  *
  * A request that gets no clear answer may have arrived, and cannot be called back. So a reply stays in the page for as
- * long as the page is not connected, where a later click can still replace it.
+ * long as the page is not connected, where a later click can still replace it. One without a mark cannot know of every
+ * later click, so it is sent once, at its own click, or not at all.
  */
 class Replies {
   all: PendingReply[];
@@ -379,6 +385,12 @@ class Replies {
       this.#withdraw(reply, "a later click has replaced it, or it has expired");
   }
 
+  #withdrawIfUntracked(wait: WaitName): void {
+    const reply = this.find(wait);
+    if (reply && !this.#courier.lastClicks.tracks(reply))
+      this.#withdraw(reply, "without its storage this page cannot send it later, so click again");
+  }
+
   #giveUp(reply: PendingReply, cause: Error): void {
     const [isInDoubt, error] = [mayHaveArrived(reply), cause.message];
     const thrown = isInDoubt ? new UnknownOutcome(reply.id, cause) : cause;
@@ -414,6 +426,7 @@ class Replies {
       if (courier.connection() === "connecting") {
         await sleep(FIRST_PAUSE_MS);
         this.#withdrawIfOverruled(reply);
+        if (!signal.aborted) this.#withdrawIfUntracked(reply);
         continue;
       }
       if (courier.connection() === "closed" && !isFirst) {
@@ -425,6 +438,8 @@ class Replies {
       try {
         await courier.post(reply, signal, () => {
           this.#withdrawIfOverruled(reply);
+          // An earlier stop has held it up, or the tab has been frozen.
+          if (Date.now() - reply.at > STOP_WAIT_MS) this.#withdrawIfUntracked(reply);
           signal.throwIfAborted();
           this.#set(reply, sending);
         });
@@ -437,6 +452,7 @@ class Replies {
         if (isRefusal && (error.isFinal || error.retryAfterMs > REPEAT_FOR_MS))
           return this.#giveUp(reply, error);
         this.#set(reply, (reply = isRefusal ? reply : sending));
+        this.#withdrawIfUntracked(reply);
         await sleep(Math.min(retryAfterOf(error), REPEAT_FOR_MS));
         await pause(failures++);
       }
@@ -561,7 +577,8 @@ export class Conversation<Content = unknown> {
   }
 
   /**
-   * Answers what a waiting turn asks, and returns once that has counted. It waits for a connection, however long.
+   * Answers what a waiting turn asks, and returns once that has counted. It waits for a connection, however long,
+   * unless the page's `localStorage` is blocked or full.
    * An `HttpError` means that it has not counted: 409 if the wait has ended without it, or a later reply or stop has
    * replaced it. An `UnknownOutcome` means that it is no longer repeated, but may have arrived.
    */
