@@ -945,14 +945,80 @@ async def test_a_copy_keeps_the_order_of_carried_and_later_turns_and_goes_on(
     assert await turns.trim("ada/c", 0) == 4
 
 
-@pytest.mark.xfail(strict=True, reason="a skip names a position, and a stopped turn keeps its own")
 @pytest.mark.parametrize("ending", [{"type": "skip", "seq": 9}, {"type": "stop", "id": "d"}])
 async def test_a_trimmed_copy_has_a_turn_that_ended_in_the_queue_as_it_was(
     ending: dict[str, Any], client: runnel.Client, topic: str, turns: Turns
 ) -> None:
     # A trim has taken eight records.
-    await add_records(client, topic, asked("d"), *answered("b"), ending, *answered("c"))
+    carried = [{"seq": seq, "id": id, "size": 0, "created_at": 0} for seq, id in [(6, "b"), (7, "c")]]
+    trim = {"type": "trim", "state": {"life": 0, "seq": 8, "summary": {}, "turns": [], "carried": carried}}
+    await add_records(client, topic, asked("d"), *answered("b"), ending, *answered("c"), trim)
     assert [it["id"] for it in await turns.read("c") if it["ended_at"]] == ["b", "c", "d"]
+
+
+@pytest.mark.parametrize("is_old", [False, True])
+async def test_an_operator_s_skips_end_the_same_turns_in_a_trimmed_copy_which_goes_on(
+    is_old: bool, client: runnel.Client, topic: str, turns: Turns, spawn: Spawn
+) -> None:
+    async def skip(name: str, id: str) -> None:
+        [turn] = [it for it in await turns.read(name) if it["id"] == id]
+        _, life, seq = map(int, turn["cursor"].split("-"))
+        while (info := await client.inspect(name, topic=topic)).groups["default"].committed.seq < seq:
+            await client.skip(
+                name, runnel.Position(life, info.groups["default"].committed.seq + 1), topic=topic
+            )
+
+    async def failed(name: str, **page: Any) -> list[str]:
+        return [it["id"] for it in await turns.read(name, **page) if it["status"] == "failed"]
+
+    await store_turns(client, topic, range(1))
+    await add_records(client, topic, *map(asked, "abcdefgh"))
+    # In the copy, the positions that `a` and `b` have here are those of `d` and `e`.
+    await skip("c", "a")
+    await add_records(client, topic, {"type": "stop", "id": "h"})
+    with pytest.raises(Busy, match="1 turns"):
+        await turns.trim("c", 0)
+    await skip("c", "b")
+    records = [json.loads(it.body) async for it in client.replay("c", topic=topic)]
+    for record in records:
+        if is_old and record["type"] == "skip":
+            record.pop("life", None)
+    assert records[0] == asked("a")
+    await add_records(client, topic, *records, name="copy")
+    assert await failed("copy") == await failed("c") == ["a", "b"]
+    await skip("copy", "c")
+    assert await failed("copy") == ["a", "b", "c"]
+
+    # Now readers can begin at a checkpoint.
+    spawn(turns.serve(echo))
+    for number in range(30):
+        await turns.send("copy", "?", id=str(number + 1))
+        await settle(client, topic, "copy")
+    copy = await turns.read("copy")
+    assert [it["status"] for it in copy[:8]] == ["failed"] * 3 + ["completed"] * 4 + ["stopped"]
+    assert await turns.read("copy", before=copy[5]["cursor"], last=5) == copy[:5]
+    assert await turns.read("copy", last=37) == copy[1:]
+    assert await turns.trim("copy", 0) == 38
+
+
+@pytest.mark.parametrize("is_trim_first", [False, True])
+@pytest.mark.parametrize("repeat", [asked("a"), {"type": "stop", "id": None, "key": "k"}])
+async def test_a_copy_ignores_a_repeat_of_a_trimmed_record(
+    repeat: dict[str, Any], is_trim_first: bool, client: runnel.Client, topic: str, turns: Turns, spawn: Spawn
+) -> None:
+    await add_records(client, topic, asked("a"), {"type": "stop", "id": None, "key": "k"})
+    later = [asked("b"), repeat]
+    if not is_trim_first:
+        await add_records(client, topic, *later)
+    assert await turns.trim("c", 0) == 1
+    if is_trim_first:
+        await add_records(client, topic, *later)
+    spawn(turns.serve(echo))
+    await settle(client, topic)
+    records = [json.loads(it.body) async for it in client.replay("c", topic=topic)]
+    assert records[0] != asked("a")
+    await add_records(client, topic, *records, name="copy")
+    assert [(it["id"], it["status"]) for it in await turns.read("copy")] == [("b", "completed")]
 
 
 async def test_a_posted_message_with_an_archived_id_interrupts_nothing(

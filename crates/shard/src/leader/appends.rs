@@ -56,7 +56,7 @@ pub fn encode_skip(
     leaves_record: bool,
     cx: &mut LeaderContext,
 ) -> Vec<u8> {
-    let body = format!(r#"{{"type":"skip","seq":{}}}"#, message.seq).into();
+    let body = format!(r#"{{"type":"skip","seq":{},"life":{}}}"#, message.seq, message.life).into();
     let append = wire::Append {
         messages: Vec::from_iter(leaves_record.then(|| wire::Send { body, headers: Vec::new() })),
         expected_generation,

@@ -15,7 +15,7 @@ use super::{Conversation, GONE, next_after};
 use crate::io::refused;
 use crate::json::{Fields, Object};
 use crate::topic::Topic;
-use crate::transcript::{CHECKPOINT_EVERY, Checkpoint, Hashes, Transcript, Trim, Turn};
+use crate::transcript::{CHECKPOINT_EVERY, Checkpoint, Hashes, Original, Transcript, Trim, Turn};
 
 /// A turn's message, start and end, and its share of the checkpoints.
 const RECORDS_PER_TURN: u64 = 4;
@@ -125,6 +125,8 @@ impl Conversation {
             stop.is_some_and(|seq| it.position.seq >= seq && it.current().is_none_or(|turn| turn.seq >= seq))
         };
         let mut span = turns.saturating_mul(RECORDS_PER_TURN).saturating_add(TAIL);
+        // A read that stops early follows one to the end, which has looked for an original.
+        let mut may_be_copy = stop.is_none();
         loop {
             let start = anchor.min(last.seq).saturating_sub(span).max(first);
             let is_from_start = start <= trim.map_or(1, |trim| trim.first);
@@ -148,6 +150,9 @@ impl Conversation {
                     self.transcript.summary.trim = Some(start.as_trim(seq));
                 }
                 trim = self.transcript.summary.trim;
+                if is_from_start && std::mem::take(&mut may_be_copy) && self.find_original().await? {
+                    continue;
+                }
                 if is_from_start || self.has(want) {
                     return Ok(());
                 }
@@ -158,9 +163,26 @@ impl Conversation {
         }
     }
 
-    /// Goes to before the first record that has not been trimmed.
+    /// Says whether the records must be read again, because they have turned out to be a trimmed conversation's copy.
+    async fn find_original(&mut self) -> Outcome<bool> {
+        let Some(last) = self.transcript.copy_in_doubt() else { return Ok(false) };
+        let (mut after, mut records) = (Position::new(self.transcript.position.life, 0), Vec::new());
+        while after.seq < last {
+            let page = self.follow(after, 0, SHORT_PAGE_BYTES).await?;
+            after = next_after(&page);
+            records.extend(page.messages);
+        }
+        records.truncate(last as usize);
+        let found = Original::find_in(&records);
+        Ok(found.is_some()
+            && std::mem::replace(&mut self.transcript.summary.original, found.clone()) != found)
+    }
+
+    /// Goes to before the first record that has not been trimmed. It keeps what is known of a copy's original.
     pub(super) async fn rewind(&mut self, life: u64, trim: Option<Trim>) -> Outcome<()> {
+        let original = self.transcript.summary.original.take();
         self.transcript = Transcript::new(life);
+        self.transcript.summary.original = original;
         if let Some(trim) = trim {
             let start = self.checkpoint_at(trim.seq).await?.ok_or_else(|| self.lost_start())?;
             self.restore(life, start).await?;

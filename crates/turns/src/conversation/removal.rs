@@ -101,7 +101,7 @@ pub async fn trim(topic: Topic, name: String, older_than: u64) -> Outcome<Trimme
 
 impl Conversation {
     async fn trim(&self, cutoff: u64) -> Outcome<Trimmed> {
-        let mut cuts = Cuts::new(cutoff);
+        let mut cuts = Cuts::new(cutoff, &self.transcript);
         self.replay_while(|past, message| cuts.take(past, message)).await?;
         if let Some(cut) = cuts.best() {
             let past = self.replay_while(|past, message| {
@@ -137,6 +137,7 @@ impl Conversation {
         let end = self.transcript.position;
         let mut past =
             Conversation { generation: self.generation, ..Conversation::new(&self.topic, &self.name) };
+        past.transcript.summary.original = self.transcript.summary.original.clone();
         past.rewind(end.life, self.transcript.summary.trim).await?;
         while past.transcript.position < end {
             for message in &past.follow(past.transcript.position, 0, SHORT_PAGE_BYTES).await?.messages {

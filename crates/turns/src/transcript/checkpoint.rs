@@ -16,7 +16,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::copies::Adopted;
 use super::turn::{Envelope, Turn};
-use super::{Reason, Status, Transcript};
+use super::{Original, Reason, Status, Transcript};
 use crate::json::{Fields, Object};
 
 /// A worker writes a checkpoint once so many records have come since the last.
@@ -95,6 +95,8 @@ pub struct Summary {
     pub defers: bool,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub adopted: Option<Adopted>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub original: Option<Original>,
     pub stop_keys: Hashes,
     /// Only a `trim` record has this, and only if it takes the record that has renamed the conversation. A copy
     /// anywhere else would keep a user's words beyond their trim.
@@ -239,6 +241,12 @@ impl Checkpoint {
         self.turns.first().map_or(self.seq + 1, |turn| turn.seq)
     }
 
+    /// The position before its [first](Self::first) record, in the channel for which it was written.
+    pub(super) fn start(&self) -> Option<Position> {
+        let seq = self.turns.first().map_or(Some(self.seq), |turn| turn.seq.checked_sub(1))?;
+        Some(Position::new(self.life, seq))
+    }
+
     /// What it does as the `trim` record at `seq`.
     pub fn as_trim(&self, seq: u64) -> Trim {
         let (size, carried) = (self.summary.size.saturating_sub(self.queued_size()), self.carried.first());
@@ -252,6 +260,10 @@ impl Checkpoint {
             count /= 2;
             self.summary.ids.keep_latest(count);
             self.summary.stop_keys.keep_latest(count);
+            if let Some(original) = &mut self.summary.original {
+                original.ids.keep_latest(count);
+                original.stop_keys.keep_latest(count);
+            }
         }
         (ids != self.summary.ids).then_some(ids)
     }
@@ -335,6 +347,7 @@ impl Transcript {
     }
 
     pub(super) fn apply_checkpoint(&mut self, checkpoint: &Checkpoint) {
+        self.agree_on_original(checkpoint);
         let summary = &mut self.summary;
         summary.checkpoint_seq = self.position.seq;
         if checkpoint.summary.ids.0.len() >= ARCHIVED_IDS {
@@ -351,8 +364,11 @@ impl Transcript {
             start.behind.is_some() || !(1..self.summary.first_time).contains(&start.summary.last_time)
         };
         if let Some(start) = Checkpoint::find_in(message).filter(is_own) {
-            self.trim(start.as_trim(self.position.seq));
-        } else if super::given_title_in(record).is_some() {
+            self.agree_on_original(&start);
+            return self.trim(start.as_trim(self.position.seq));
+        }
+        self.copy_signs.trim = self.position.seq;
+        if super::given_title_in(record).is_some() {
             // In a copy it stands in for the rename that it has taken.
             self.summary.title_seq = self.position.seq;
         }

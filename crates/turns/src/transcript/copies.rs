@@ -1,7 +1,8 @@
 //! The turns of a copy that have no message, because a trim of the original has [carried](super::cuts) them.
 //!
 //! Such a turn's first `start` stands in for its message. It was sent before every message that the copy has, so it
-//! takes the `seq` of the first queued turn, and each of those takes the next one's. The last takes that of the `start`.
+//! takes the `seq` of the first turn that has not started, even if that has ended in the queue, and each of those takes
+//! the next one's. The last takes that of the `start`.
 
 use std::sync::Arc;
 
@@ -24,6 +25,22 @@ impl Transcript {
         self.summary.adopted.as_ref().map_or(0, |it| it.seq)
     }
 
+    /// A trim takes all the records up to this one or none, since they have their meaning only together.
+    pub fn copied_through(&self) -> u64 {
+        self.summary.original.as_ref().map_or(0, |it| it.through).max(self.adopted_at())
+    }
+
+    /// The turns that a carried one goes ahead of. Some readers lack those that had ended at the latest checkpoint.
+    fn unstarted(&self) -> Vec<u64> {
+        let oldest = self.current().map_or(u64::MAX, |turn| turn.seq);
+        let moves = |turn: &&Arc<Turn>| {
+            turn.seq >= oldest || (turn.attempt == 0 && turn.seq > self.summary.checkpoint_seq)
+        };
+        let mut seqs = Vec::from_iter(self.turns.values().rev().take_while(moves).map(|turn| turn.seq));
+        seqs.reverse();
+        seqs
+    }
+
     /// Makes a turn of a `start`, if it is certain that none has had its id. Gives its `seq`.
     pub(super) fn adopt(&mut self, message: &Message, record: &Fields) -> Option<u64> {
         let knows_all_ids = !self.lacks_summary && self.summary.ids.count() == self.summary.count;
@@ -33,14 +50,16 @@ impl Transcript {
         let turn = Turn::of(message, record, previous.clone()).filter(|turn| !self.knows(&turn.id))?;
 
         let last = (self.summary.last_id.clone()).filter(|id| Some(id) != previous.as_ref());
-        if previous.is_none() && self.unfinished.contains(&self.summary.title_seq) {
+        let mut seqs = self.unstarted();
+        if previous.is_none() && seqs.contains(&self.summary.title_seq) {
             self.summary.title_seq = 0;
         }
         self.count_turn(&turn);
         self.summary.last_id = last.or(Some(turn.id.clone()));
         self.summary.adopted = Some(Adopted { seq: turn.seq, id: turn.id.clone() });
 
-        let seqs = Vec::from_iter(std::mem::take(&mut self.unfinished).into_iter().chain([turn.seq]));
+        self.unfinished.clear();
+        seqs.push(turn.seq);
         let mut queue = Vec::from_iter(seqs.iter().filter_map(|seq| self.turns.remove(seq)));
         if let Some(next) = queue.first_mut().filter(|next| next.parent == previous) {
             Arc::make_mut(next).parent = Some(turn.id.clone());

@@ -24,6 +24,8 @@ pub struct Cut {
 #[derive(Default)]
 pub struct Cuts {
     cutoff: u64,
+    /// No cut ends before this record.
+    earliest: u64,
     passed: usize,
     /// The whole cuts whose queued turns have yet to finish, oldest first.
     pending: VecDeque<Cut>,
@@ -33,8 +35,9 @@ pub struct Cuts {
 }
 
 impl Cuts {
-    pub fn new(cutoff: u64) -> Cuts {
-        Cuts { cutoff, ..Cuts::default() }
+    /// `present` has been read to the conversation's end.
+    pub fn new(cutoff: u64, present: &Transcript) -> Cuts {
+        Cuts { cutoff, earliest: present.copied_through(), ..Cuts::default() }
     }
 
     pub fn best(&self) -> Option<Cut> {
@@ -53,10 +56,6 @@ impl Cuts {
                 self.pending.retain(|cut| cut.through < seq);
             }
         }
-        if transcript.adopted_at() == transcript.position.seq {
-            // The turns that were queued at these have moved.
-            self.pending.clear();
-        }
         let (count, through) = (transcript.forget_finished(), transcript.position.seq);
         let (unfinished, is_old) = (transcript.current().map(|turn| turn.seq), message.time <= self.cutoff);
         self.passed += count;
@@ -67,7 +66,8 @@ impl Cuts {
             self.wanted = through;
         }
         // What follows the last of those turns goes too, since it may be an earlier title.
-        let is_cut = is_old && (ends_turn || (self.passed > 0 && unfinished.is_none()));
+        let is_cut =
+            is_old && through >= self.earliest && (ends_turn || (self.passed > 0 && unfinished.is_none()));
         // A turn that was stopped in the queue has had no `start`.
         if is_cut && transcript.turns.values().all(|turn| turn.ended_at.is_none() && turn.halt.is_none()) {
             self.pending.push_back(Cut { through, turns: self.passed });

@@ -9,8 +9,10 @@
 
 mod answer;
 mod checkpoint;
+
 mod copies;
 mod cuts;
+mod original;
 #[cfg(test)]
 mod tests;
 mod turn;
@@ -22,6 +24,8 @@ pub use answer::{Answer, Mark, Part};
 use checkpoint::Named;
 pub use checkpoint::{ARCHIVED_IDS, CHECKPOINT_EVERY, Checkpoint, Hashes, Summary, Trim};
 pub use cuts::Cuts;
+use original::CopySigns;
+pub use original::Original;
 use runnel_proto::Position;
 use runnel_proto::wire::Message;
 pub use turn::{Moment, Reason, Resumed, Status, Turn, Usage, Wait, size_of_message};
@@ -54,6 +58,7 @@ pub struct Transcript {
     /// The pieces of a large answer, ahead of the record that completes them.
     pieces: Vec<Vec<Part>>,
     restoring: Option<Checkpoint>,
+    copy_signs: CopySigns,
 }
 
 /// The title that a record gives, if it is a conversation's first message or a rename.
@@ -93,9 +98,9 @@ impl Transcript {
         self.summary.trim.map_or(1, |trim| trim.first)
     }
 
-    /// Changes whenever turns are removed or moved, which no event but a snapshot can show.
-    pub fn removals(&self) -> (u64, u64, u64) {
-        (self.first(), self.summary.duplicates, self.adopted_at())
+    /// Changes whenever turns are removed, moved or in doubt, which no event but a snapshot can show.
+    pub fn removals(&self) -> (u64, u64, u64, Option<u64>) {
+        (self.first(), self.summary.duplicates, self.adopted_at(), self.copy_in_doubt())
     }
 
     /// No turn whose message was before this record is left.
@@ -203,7 +208,7 @@ impl Transcript {
             "interrupt" => self.interrupt(named?, time, changed),
             "stop" => {
                 if let Some(key) = record.get::<String>("key") {
-                    (!self.summary.stop_keys.contains(&key)).then_some(())?;
+                    (!self.knows_stop(&key)).then_some(())?;
                     self.summary.stop_keys.push(&key);
                     self.summary.stop_keys.keep_latest(MAX_STOP_KEYS);
                 }
@@ -218,7 +223,7 @@ impl Transcript {
                 changed.extend(self.halt(seq, Status::Stopped, time));
             }
             "skip" => {
-                let seq = *self.unfinished.get(&record.get::<u64>("seq")?)?;
+                let seq = self.skipped(record)?;
                 changed.extend(self.halt(seq, Status::Failed, time));
             }
             "piece" => {
@@ -270,8 +275,8 @@ impl Transcript {
         if record.is_true("checked") {
             self.summary.last_checked = self.position.seq;
         }
-        let turn =
-            Turn::of(message, record, self.summary.last_id.clone()).filter(|turn| !self.knows(&turn.id))?;
+        let turn = Turn::of(message, record, self.summary.last_id.clone())
+            .filter(|turn| !self.knows(&turn.id) && !self.repeats_original(turn))?;
         if turn.interrupts && !self.is_in_doubt(&turn) {
             self.interrupt(turn.seq, message.time, changed);
         }

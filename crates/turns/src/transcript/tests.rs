@@ -158,7 +158,7 @@ proptest! {
             let record = next_record(&whole, kind, number);
             records.push(add(&mut whole, record));
         }
-        let (mut cuts, mut past) = (Cuts::new(cutoff), Transcript::new(1));
+        let (mut cuts, mut past) = (Cuts::new(cutoff, &whole), Transcript::new(1));
         _ = records.iter().all(|record| cuts.take(&mut past, record));
         let is_old = |turn: &&Arc<Turn>| turn.ended_at.is_some_and(|time| time <= cutoff);
         let (old, taken) = (whole.turns.values().take_while(is_old).count(), cuts.best().map_or(0, |cut| cut.turns));
@@ -173,6 +173,39 @@ proptest! {
         prop_assert_eq!((&late.summary, &late.turns), (&whole.summary, &whole.turns));
         prop_assert_eq!(late.first(), cut.through + 1);
         prop_assert!(late.is_whole() && cut.through <= cutoff && late.turns.len() == before - cut.turns);
+    }
+
+    #[test]
+    fn a_copy_of_a_trimmed_conversation_has_its_turns(
+        steps in prop::collection::vec((0..40_u8, 0..300_u64), 0..300), trimmed_at in 0..300_usize, cutoff in 0..100_u64,
+    ) {
+        let (mut original, mut records) = (Transcript::new(1), Vec::new());
+        for (index, (kind, number)) in steps.into_iter().enumerate() {
+            let (mut cuts, mut past) = (Cuts::new(cutoff, &original), Transcript::new(1));
+            _ = index == trimmed_at && records.iter().all(|record| cuts.take(&mut past, record));
+            let record = match (cuts.best(), kind) {
+                (Some(cut), _) => {
+                    let mut start = replay(records[..cut.through as usize].iter().map(|it| str::from_utf8(&it.body).unwrap())).cut();
+                    start.behind = Some(original.position.seq);
+                    start.to_record("trim").finish()
+                }
+                (_, 17 | 18) => {
+                    let seq = original.current().map_or(1, |turn| turn.seq) + number % 4;
+                    json!({"type": "skip", "seq": seq, "life": 1}).to_string()
+                }
+                (_, 6 | 15) => next_record(&original, kind, number % 5),
+                (_, 16) => next_record(&original, kind, number + 100),
+                _ => next_record(&original, kind, number),
+            };
+            records.push(add(&mut original, record));
+        }
+        let kept = records.drain(original.first() as usize - 1..).zip(1..);
+        let records = Vec::from_iter(kept.map(|(it, seq)| Message { position: Some(Position::new(2, seq)), ..it }));
+        let mut copy = Transcript::new(2);
+        copy.summary.original = Original::find_in(&records);
+        records.iter().for_each(|record| drop(copy.apply(record)));
+        let shown = |it: &Transcript| Vec::from_iter(it.turns.values().map(|it| (it.id.clone(), it.status, it.halt, it.ended_at)));
+        prop_assert_eq!(shown(&copy), shown(&original));
     }
 
     #[test]

@@ -1,0 +1,142 @@
+//! What a copy of a trimmed conversation needs of its original: which turn each skip names, and which records are repeats.
+//!
+//! Only the copy's `trim` record says where the original began and what it had seen by then, and that may come long after
+//! the records in question. So a reader that has met one replays the original from that record's state, and reads again.
+//! The summary keeps the result for those who begin at a checkpoint.
+
+use std::collections::BTreeSet;
+
+use runnel_proto::Position;
+use runnel_proto::wire::Message;
+use serde::{Deserialize, Serialize};
+
+use super::{Checkpoint, Hashes, Transcript, Turn};
+use crate::json::Fields;
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Original {
+    /// Every skip up to this record is the original's.
+    pub(super) through: u64,
+    /// The `seq` of each one that has met an unfinished turn, with that turn's id.
+    skips: Vec<(u64, String)>,
+    /// Those of the trimmed messages and stops.
+    pub(super) ids: Hashes,
+    pub(super) stop_keys: Hashes,
+}
+
+/// The `seq` of the latest skip that a reader has met, and that of the latest trim of another channel.
+#[derive(Clone, Copy, Default)]
+pub(super) struct CopySigns {
+    skip: u64,
+    pub trim: u64,
+}
+
+impl Original {
+    /// Takes the copy's records from its first, at least up to [`Transcript::copy_in_doubt`].
+    pub fn find_in(records: &[Message]) -> Option<Original> {
+        let life = records.first()?.position?.life;
+        let (trim, last_trim) = first_state(records)?;
+        // A stored trim of format 7 or earlier has the ids of messages that it has kept, too.
+        let ids = if trim.turns.is_empty() { trim.summary.ids.clone() } else { Hashes::default() };
+        let mut found = Original { ids, stop_keys: trim.summary.stop_keys.clone(), ..Original::default() };
+        let mut original = Transcript::restore(trim);
+        let (start, mut copy) = (original.position, Transcript::new(life));
+        copy.summary.original = Some(found.clone());
+        for (message, seq) in records.iter().zip(1..) {
+            if let Some((named, named_life)) =
+                with_record(message, "skip", |it| Some((it.get("seq")?, it.get::<u64>("life"))))
+            {
+                let met = original.unfinished.get(&named).map(|seq| &original.turns[seq]);
+                let is_copied = match named_life.filter(|_| life != start.life) {
+                    Some(named_life) => start.life == named_life,
+                    // A skip passes only the first unread message. So one of the copy's own names an earlier record,
+                    // and cannot have passed a turn that still goes on.
+                    None => seq < last_trim || named >= seq || met.is_some_and(|turn| turn.halt.is_none()),
+                };
+                if is_copied {
+                    found.through = seq;
+                    found.skips.extend(met.map(|turn| (seq, turn.id.clone())));
+                    copy.summary.original = Some(found.clone());
+                } else if copy.unfinished.contains(&named) {
+                    break;
+                }
+            }
+            original.apply(&moved(message, start)?);
+            copy.apply(message);
+        }
+        copy.summary.original
+    }
+}
+
+fn with_record<T>(message: &Message, kind: &str, read: impl FnOnce(&Fields) -> Option<T>) -> Option<T> {
+    let record = Fields::of(str::from_utf8(&message.body).ok().filter(|_| !message.is_private())?);
+    (record.kind() == kind).then(|| read(&record))?
+}
+
+/// A record of the copy at its place in the original, whose last trimmed record is `start`.
+fn moved(message: &Message, start: Position) -> Option<Message> {
+    let position = Position::new(start.life, message.position?.seq.checked_add(start.seq)?);
+    Some(Message { position: Some(position), ..message.clone() })
+}
+
+/// The original's state just before the copy's first record, and the `seq` of its last trim in the copy.
+fn first_state(records: &[Message]) -> Option<(Checkpoint, u64)> {
+    let (mut messages, mut trims) = (BTreeSet::new(), Vec::<(Position, u64, Checkpoint)>::new());
+    for (message, seq) in records.iter().zip(1..) {
+        messages.extend(with_record(message, "message", |it| it.get::<String>("id")));
+        let start = with_record(message, "trim", |it| it.get::<Checkpoint>("state")?.start());
+        let Some((start, trim)) =
+            start.and_then(|start| Some((start, Checkpoint::find_in(&moved(message, start)?)?)))
+        else {
+            continue;
+        };
+        // The broker drops a trim's records only once they are committed, so the copy may have them still.
+        let last_message = trim.summary.last_id.as_ref().and_then(|id| messages.get(id));
+        let unmoved = seq + trims.last().map_or(0, |it| it.0.seq);
+        if !trim.turns.is_empty() || last_message.is_none() || trim.behind >= Some(unmoved) {
+            trims.push((start, seq, trim));
+        }
+    }
+    let &(Position { life, .. }, last_trim, _) = trims.last()?;
+    let (start, _, mut trim) = trims.into_iter().filter(|it| it.0.life == life).max_by_key(|it| it.0.seq)?;
+    for seq in trim.queue_records().to_vec() {
+        let queue = records.get(usize::try_from(seq - start.seq - 1).ok()?)?;
+        trim.take_queue(&Fields::of(&String::from_utf8_lossy(&queue.body)));
+    }
+    Some((trim, last_trim))
+}
+
+impl Transcript {
+    /// The last record that [`Original::find_in`] needs, if this reader has read a trimmed copy from its start.
+    pub fn copy_in_doubt(&self) -> Option<u64> {
+        let CopySigns { skip, trim } = self.copy_signs;
+        (trim > 0 && self.omitted == 0).then_some(skip.max(trim))
+    }
+
+    /// Readers who begin at a checkpoint of an earlier release know of no original, and all must come to the same turns.
+    pub(super) fn agree_on_original(&mut self, checkpoint: &Checkpoint) {
+        if checkpoint.summary.original.is_none() {
+            self.copy_signs = CopySigns::default();
+        }
+    }
+
+    /// Whether the original has ignored this turn's message. A sender that has checked the id meant a new turn.
+    pub(super) fn repeats_original(&self, turn: &Turn) -> bool {
+        !turn.is_checked && self.summary.original.as_ref().is_some_and(|it| it.ids.contains(&turn.id))
+    }
+
+    pub(super) fn knows_stop(&self, key: &str) -> bool {
+        self.summary.stop_keys.contains(key)
+            || self.summary.original.as_ref().is_some_and(|it| it.stop_keys.contains(key))
+    }
+
+    /// The unfinished turn that the skip at the present position names.
+    pub(super) fn skipped(&mut self, record: &Fields) -> Option<u64> {
+        let seq = self.position.seq;
+        self.copy_signs.skip = seq;
+        match self.summary.original.as_ref().filter(|it| seq <= it.through) {
+            Some(copied) => self.unfinished_ids.get(&copied.skips.iter().find(|it| it.0 == seq)?.1).copied(),
+            None => self.unfinished.get(&record.get::<u64>("seq")?).copied(),
+        }
+    }
+}
