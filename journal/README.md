@@ -318,3 +318,4 @@ When you add an entry, add one line for it to the list where it belongs.
 - [3540](3540-two-fresh-seeds.md) One failed seed was a status that hid a pledged excuse, and the other a flipped digit that fooled the judge.
 - [3695](3695-a-pledge-was-shown-as-an-excuse.md) A test killed a node whose excuse was only pledged, because one gauge answered two questions.
 - [3780](3780-the-audit-log.md) The audit log goes to standard output, from where rights are checked, and counts what it drops.
+- [3700](3700-what-a-gap-still-destroyed.md) A restore is a gap, a gap puts off a turn's timeout and keeps `active_at`, and it begins at the last saved time.

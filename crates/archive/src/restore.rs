@@ -211,6 +211,7 @@ fn load(
     let mut summary = offline::refounded_summary(&plan.cluster, id, summary);
     // All replicas must agree, and an earlier release may have restored other nodes of its own plan.
     summary.is_newly_restored = plan.home.is_some();
+    summary.is_at_backup_time = true;
     loader.summary(&summary).map_err(&failed)?;
     read_messages(archive, shard, channels, |item| match item {
         Item::Channel(key, record) => loader.record(key, record).map_err(&failed),

@@ -239,6 +239,9 @@ pub struct Heartbeat {
     /// The sender has no bounds, and no monotonic clock that it knows of has kept time since it last had any.
     #[prost(bool, tag = "46")]
     pub has_rebooted: bool,
+    /// The latest time that the sender knows to have been reached before a reboot.
+    #[prost(message, optional, tag = "47")]
+    pub before_gap: Option<runnel_model::notes::Measured>,
     /// The sender's disk, once it has begun a run.
     #[prost(message, required, tag = "5")]
     pub mark: Mark,

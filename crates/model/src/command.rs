@@ -110,7 +110,8 @@ pub enum Command<'a> {
     TimesOfDay(TopicId),
     /// The log follows clocks that have leapt ahead to this time. No time has passed, so every span keeps what is left of it.
     LeapTo(u64),
-    /// Every machine has rebooted, and the clocks now show the time `to`. Nothing has measured the gap, so it ends no lifetime.
+    /// Every machine has rebooted, or the shard has been restored, and the clocks now show the time `to`.
+    /// Nothing has measured the gap, so it ends no lifetime.
     Gap {
         to: u64,
         powered_on_at: u64,

@@ -11,6 +11,7 @@ use crate::ids::SpaceId;
 use crate::message::Address;
 use crate::storage::{Log, Logged, Mark};
 use crate::summary::LogEnd;
+use crate::summary::Summary;
 
 #[derive(Clone, PartialEq, Message)]
 pub struct Note {
@@ -99,6 +100,37 @@ pub struct SavedClock {
     /// The present or the last leap ahead of most wall clocks.
     #[prost(message, optional, tag = "13")]
     pub leap_ahead: Option<LeapAhead>,
+    /// The last time that the node knew most clocks to have reached.
+    #[prost(message, optional, tag = "14")]
+    pub measured: Option<Measured>,
+    /// The latest such time that it knew of from before a reboot.
+    #[prost(message, optional, tag = "15")]
+    pub before_gap: Option<Measured>,
+}
+
+/// A time that most members' clocks had reached, and that a leader on the node which saw this would have logged.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Message)]
+pub struct Measured {
+    /// The cluster's last start after a reboot of all its machines. Monotonic clocks had kept the time since.
+    #[prost(uint64, tag = "1")]
+    pub powered_on_at: u64,
+    /// The time.
+    #[prost(uint64, tag = "2")]
+    pub time: u64,
+    /// The end of the cluster's last leap ahead.
+    #[prost(uint64, tag = "3")]
+    pub leapt_to: u64,
+}
+
+impl Measured {
+    /// The time, if no gap or leap that a shard has yet to log lies before it. Otherwise 0.
+    #[inline]
+    pub fn time_for(self, summary: &Summary) -> u64 {
+        let is_unbroken = self.powered_on_at == summary.powered_on_at
+            && self.leapt_to <= summary.time
+            && !summary.awaits_restore_gap();
+        if is_unbroken { self.time } else { 0 }
+    }
 }
 
 /// A period in which most wall clocks were ahead of a node's bounds.

@@ -106,6 +106,9 @@ pub struct Summary {
     /// The cluster's last start after a reboot of all its machines whose gap has been logged, or 0.
     #[prost(uint64, tag = "342")]
     pub powered_on_at: u64,
+    /// The shard has been restored, and the gap since its backup has not been logged. Only its leader acts on this.
+    #[prost(bool, tag = "343")]
+    pub is_at_backup_time: bool,
     /// A replica's disk is nearly full, so calls that would create a record are refused.
     #[prost(bool, tag = "30")]
     pub disk_full: bool,
@@ -422,6 +425,12 @@ impl Summary {
         {
             doubts[at].until = doubts.remove(at + 1).until;
         }
+    }
+
+    /// Whether the time since the shard's backup has yet to be logged as a gap. Format 7 set only the second flag.
+    #[inline]
+    pub fn awaits_restore_gap(&self) -> bool {
+        self.is_at_backup_time || self.is_newly_restored
     }
 
     /// Skips a gap that ends at `time`. Messages keep their dates, but their history counts from as much later.

@@ -171,7 +171,7 @@ impl Io {
 
     pub fn moment(&self) -> Moment {
         let lead = self.queues().lead;
-        Moment { time: self.time(), lead }
+        Moment { time: self.time(), lead, put_off: 0 }
     }
 
     pub fn emit(&self, event: Event) {

@@ -14,6 +14,7 @@
 
 mod conversation;
 mod engine;
+mod gaps;
 mod io;
 mod json;
 mod patience;

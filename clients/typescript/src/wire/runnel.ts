@@ -934,6 +934,7 @@ export interface ChannelInfo {
   doubt: bigint;
   lead: bigint;
   doubts: ChannelInfo_Doubt[];
+  poweredOnAt: bigint;
   generation: bigint;
 }
 
@@ -6329,6 +6330,7 @@ function createBaseChannelInfo(): ChannelInfo {
     doubt: 0n,
     lead: 0n,
     doubts: [],
+    poweredOnAt: 0n,
     generation: 0n,
   };
 }
@@ -6421,6 +6423,12 @@ export const ChannelInfo: MessageFns<ChannelInfo> = {
     }
     for (const v of message.doubts) {
       ChannelInfo_Doubt.encode(v!, writer.uint32(22418).fork()).join();
+    }
+    if (message.poweredOnAt !== 0n) {
+      if (BigInt.asUintN(64, message.poweredOnAt) !== message.poweredOnAt) {
+        throw new globalThis.Error("value provided for field message.poweredOnAt of type uint64 too large");
+      }
+      writer.uint32(22424).uint64(message.poweredOnAt);
     }
     if (message.generation !== 0n) {
       if (BigInt.asUintN(64, message.generation) !== message.generation) {
@@ -6604,6 +6612,14 @@ export const ChannelInfo: MessageFns<ChannelInfo> = {
             }
 
             message.doubts.push(ChannelInfo_Doubt.decode(reader, reader.uint32()));
+            continue;
+          }
+          case 2803: {
+            if (tag !== 22424) {
+              break;
+            }
+
+            message.poweredOnAt = reader.uint64() as bigint;
             continue;
           }
           case 30: {

@@ -47,7 +47,7 @@ const PAGE: Finish<Page> =
 /// The answer's time is left out, so that two inspects of an unchanged channel are equal.
 const CHANNEL: Finish<ChannelInfo> = Finish::Reply(|reply| {
     if let Reply::Channel(info) = reply {
-        Some(ChannelInfo { time: 0, doubt: 0, lead: 0, doubts: Vec::new(), ..*info })
+        Some(ChannelInfo { time: 0, doubt: 0, lead: 0, doubts: Vec::new(), powered_on_at: 0, ..*info })
     } else {
         None
     }

@@ -28,7 +28,7 @@ use runnel_model::channel::Lead;
 use runnel_model::config::Boot;
 use runnel_model::ids::LogTime;
 use runnel_model::notes::SavedClock;
-use runnel_model::notes::{LeapAhead, Reckoning};
+use runnel_model::notes::{LeapAhead, Measured, Reckoning};
 use runnel_model::time::Instant;
 use runnel_proto::NodeId;
 pub use walls::Walls;
@@ -163,6 +163,10 @@ pub struct Clock {
     steady_since: LogTime,
     /// The present or the last leap ahead of most wall clocks.
     leap_ahead: Option<LeapAhead>,
+    /// The last time that most clocks were known to have reached.
+    measured: Measured,
+    /// The latest such time that this node or a peer had saved before a reboot. A gap begins there.
+    pub before_gap: Measured,
 }
 
 impl Clock {
@@ -173,8 +177,10 @@ impl Clock {
         let (Some(saved), Some(boot)) = (saved, boot) else { return Clock::default() };
         let at = saved.uptime_micros as Micros - span_micros(boot.uptime_at_zero);
         let SavedClock { powered_on_at, leapt_to, steady_since, .. } = saved;
+        let [measured, before_gap] = [saved.measured, saved.before_gap].map(Option::unwrap_or_default);
         if saved.boot != boot.id || at > micros(now) {
-            return Clock { has_rebooted: true, powered_on_at, leapt_to, ..Clock::default() };
+            let before_gap = before_gap.max(measured);
+            return Clock { has_rebooted: true, powered_on_at, leapt_to, before_gap, ..Clock::default() };
         }
         let leap = saved.leap_began.map(|began| Leap { began, is_quarantined: true });
         let trust = if leap.is_some() { Trust::Wrong } else { Trust::Unknown };
@@ -198,6 +204,8 @@ impl Clock {
             leapt_to,
             steady_since,
             leap_ahead: saved.leap_ahead,
+            measured,
+            before_gap,
             ..Clock::default()
         }
     }
@@ -219,6 +227,8 @@ impl Clock {
             leapt_to: self.leapt_to,
             steady_since: self.steady_since,
             leap_ahead: self.leap_ahead,
+            measured: Some(self.measured),
+            before_gap: Some(self.before_gap),
         })
     }
 
@@ -553,6 +563,10 @@ impl Clock {
         }
         if self.is_settled(now) {
             self.settled_latest = self.latest(now);
+            if !self.has_walls_behind() {
+                let Clock { powered_on_at, leapt_to, .. } = *self;
+                self.measured = Measured { powered_on_at, time: self.earliest(now), leapt_to };
+            }
         }
     }
 

@@ -21,7 +21,8 @@ const LONG_DOUBT: Duration = Duration::from_secs(1);
 /// How often the clock is saved while the log is being written anyway, so that saving costs no sync.
 const BUSY_SAVE_INTERVAL: Duration = Duration::from_secs(1);
 /// How often the clock is saved on an idle node. After a restart, a leap below an eighth of the note's age goes unseen.
-const IDLE_SAVE_INTERVAL: Duration = Duration::from_secs(60);
+/// After a reboot of all machines, expiry is late by the note's age, and it may be 10 s late.
+const IDLE_SAVE_INTERVAL: Duration = Duration::from_secs(5);
 /// The least time between two reports, so that a wall clock that keeps jumping cannot flood the logs.
 const REPORT_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -76,6 +77,7 @@ impl Node {
             has_rebooted: self.view.clock.has_rebooted,
             powered_on_at: self.view.clock.powered_on_at,
             leapt_to: self.view.clock.leapt_to,
+            before_gap: Some(self.view.clock.before_gap).filter(|it| it.time != 0),
             health: self.view.health,
             ..Heartbeat::default()
         }
@@ -103,6 +105,7 @@ impl Node {
         let peer = self.view.peers.all.entry(from).or_default();
         peer.claimed_time = heartbeat.wall;
         clock.has_rebooted |= heartbeat.has_rebooted && !clock.has_bounds();
+        clock.before_gap = clock.before_gap.max(heartbeat.before_gap.unwrap_or_default());
         if clock.hear_records(heartbeat.powered_on_at, heartbeat.leapt_to) {
             self.timekeeping.saved_at = None;
         }

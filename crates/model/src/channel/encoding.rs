@@ -1,7 +1,8 @@
 //! A record's bytes, which are the same in the channel table and in the index.
 //!
 //! ```text
-//! record  2 * era + uncounted | life | last | active_at | aged | counts | (stamp | bytes)* | part* | writers? | groups | extras? | run
+//! record  2 * era + uncounted | life | last | active_at | aged | counts | (stamp | bytes)* | part* | gaps? | writers? | groups | extras? | run
+//! gaps    124 | gaps_since_activity, only if that is not 0
 //! writers 126 | see [`Writers::encode`], only if some token's subject has written it
 //! groups  count, cursor*, or else 127 | suspended_without_groups_until, if that is not 0,
 //!         or 125 | overtime | the same, if it is a time of day
@@ -55,6 +56,8 @@ const SUSPENDED_WITHOUT_GROUPS: u8 = 127;
 const WRITERS: u8 = 126;
 /// Precedes [`SUSPENDED_WITHOUT_GROUPS`], if that suspension is until a time of day.
 const UNTIL_TIME_WITHOUT_GROUPS: u8 = 125;
+/// Like [`WRITERS`], and before those, for the span by which gaps have put `active_at` off.
+const GAPS: u8 = 124;
 /// Above any count of stamps and parts, so that only a record with extras takes a second byte for it.
 const HAS_EXTRAS: u8 = 128;
 
@@ -104,6 +107,10 @@ impl Record {
             out.number(stamp.bytes);
         }
         self.backlog.encode(self.active_at, out);
+        if self.gaps_since_activity != 0 {
+            out.push(GAPS);
+            out.number(self.gaps_since_activity);
+        }
         if !self.writers.is_only(SubjectId::NO_TOKEN) {
             out.push(WRITERS);
             self.writers.encode(out);
@@ -227,6 +234,10 @@ impl Record {
         }
         record.backlog.read(usize::from(counts % HAS_EXTRAS / 16), record.active_at, reader)?;
         let mut cursors = reader.number::<u8>()?;
+        record.gaps_since_activity = 0;
+        if cursors == GAPS {
+            (record.gaps_since_activity, cursors) = (reader.number()?, reader.number()?);
+        }
         record.writers = Writers::default();
         if cursors == WRITERS {
             record.writers = Writers::decode(reader)?;

@@ -104,9 +104,9 @@ impl Record {
 
     /// Counts as activity, if the channel has a ttl. Says whether that has changed the record.
     pub fn renew_ttl(&mut self, now: LogTime) -> bool {
-        let is_renewed = self.ttl().is_some() && self.active_at < now;
+        let is_renewed = self.ttl().is_some() && self.date_of_activity() < now;
         if is_renewed {
-            self.active_at = now;
+            self.note_activity(now);
         }
         is_renewed
     }

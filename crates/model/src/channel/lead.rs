@@ -91,6 +91,19 @@ impl Record {
         }
     }
 
+    /// Notes that a gap has put `active_at` off by so many milliseconds.
+    pub(super) fn keep_date_of_activity(&mut self, gap: u64) {
+        if self.active_at != 0 {
+            self.gaps_since_activity = self.gaps_since_activity.saturating_add(gap);
+        }
+    }
+
+    /// When the channel was last active. Unlike `active_at`, no gap moves this.
+    #[inline]
+    pub fn date_of_activity(&self) -> LogTime {
+        self.active_at.saturating_sub(self.gaps_since_activity)
+    }
+
     /// Keeps what is left until an `expires_at`, whatever the clocks show after a gap of so many milliseconds.
     pub(super) fn put_expiry_off(&mut self, gap: u64) {
         if let Some(extras) = &mut self.extras

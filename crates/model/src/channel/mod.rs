@@ -72,8 +72,10 @@ pub struct Record {
     pub life: u64,
     /// The newest message. 0 if an append has made the channel with none.
     pub last: u64,
-    /// The latest send, append, commit or attach, or renewal of a ttl.
+    /// The latest send, append, commit or attach, or renewal of a ttl, put off by the gaps since. Lifetimes count from here.
     pub active_at: LogTime,
+    /// By how many milliseconds gaps have put `active_at` off.
+    gaps_since_activity: u64,
     /// One for each of the topic's groups.
     pub cursors: SmallVec<[Cursor; 1]>,
     /// While the topic has no groups, the end of an operator's suspension of every group, or 0. The next group takes it over.
@@ -192,6 +194,7 @@ impl Record {
             life,
             last,
             active_at,
+            gaps_since_activity,
             cursors,
             suspended_without_groups_until,
             overtime_without_groups,
@@ -208,6 +211,7 @@ impl Record {
         self.life = *life;
         self.last = *last;
         self.active_at = *active_at;
+        self.gaps_since_activity = *gaps_since_activity;
         copy_all(&mut self.cursors, cursors);
         self.suspended_without_groups_until = *suspended_without_groups_until;
         self.overtime_without_groups = *overtime_without_groups;

@@ -121,6 +121,7 @@ impl Record {
                 self.put_lifetimes_off(next.gap.unwrap_or(next.leap));
                 if let Some(gap) = next.gap {
                     self.put_expiry_off(gap);
+                    self.keep_date_of_activity(gap);
                 }
                 if next.marks_times {
                     self.mark_suspensions_as_times();
@@ -255,7 +256,7 @@ impl Record {
     /// as distances back from it.
     #[inline(always)]
     pub(super) fn note_activity(&mut self, now: LogTime) {
-        self.active_at = self.active_at.max(now);
+        (self.active_at, self.gaps_since_activity) = (self.active_at.max(now), 0);
     }
 
     /// Records an attach or a commit of a group. See [`Cursor::served_at`].

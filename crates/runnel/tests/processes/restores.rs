@@ -2,7 +2,9 @@
 
 use std::fs;
 use std::os::unix::fs::PermissionsExt;
+use std::process::Command;
 use std::sync::mpsc;
+use std::time::Duration;
 
 use runnel_bench::cluster::disk;
 use runnel_client::{Code, Follow, FollowStart, Start};
@@ -99,11 +101,39 @@ async fn a_backup_of_folders_hides_its_temporary_files_and_removes_them_when_it_
     }
 }
 
-async fn plan_under_clock(history: &History, offset: &str) -> String {
-    let mut command = runnel(&format!("restore plan {REPLACE} --nodes {} --from", history.cluster.servers()));
+fn under_clock(mut command: Command, offset: &str) -> Command {
     command.env("LD_PRELOAD", libfaketime()).env("FAKETIME", offset).env("NO_FAKE_STAT", "1");
     command.env("FAKETIME_DONT_FAKE_MONOTONIC", "1").env("FAKETIME_FORCE_MONOTONIC_FIX", "0");
-    run(command.arg(&history.archive)).await.ok()
+    command
+}
+
+async fn plan_under_clock(history: &History, offset: &str) -> String {
+    let command = runnel(&format!("restore plan {REPLACE} --nodes {} --from", history.cluster.servers()));
+    run(under_clock(command, offset).arg(&history.archive)).await.ok()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_restore_on_machines_with_fast_clocks_expires_nothing() {
+    let mut history = three_nodes();
+    let client = history.cluster.client().await;
+    client.create_topic(topic_with_idle("brief", Duration::from_secs(3_600))).await.unwrap();
+    let read = ("brief", "read");
+    commit(&client, read, client.send(read, "hello").await.unwrap()).await;
+    let before = client.inspect(read).await.unwrap();
+    history.back_up().await;
+    history.cluster.restore(&history.archive, "").await;
+
+    let start = |node| Running::start(&mut under_clock(history.cluster.command(node), "+400d"));
+    let _nodes = Vec::from_iter(history.cluster.nodes().map(start));
+    let client = history.cluster.client().await;
+    let after = client.inspect(read).await.unwrap();
+    assert_eq!((after.exists, after.active_at), (true, before.active_at));
+    assert_eq!(read_all(&client, read).await.len(), 1);
+    let born = client.send("new", "hello").await.unwrap().life;
+    assert!(
+        born > (now_millis() + 399 * 86_400_000) * 1_000,
+        "its generation is not numbered by its own time"
+    );
 }
 
 async fn restore_by(History { cluster, archive, .. }: &mut History, plan: &str) {

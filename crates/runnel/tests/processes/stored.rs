@@ -3,7 +3,6 @@
 //! `scripts/record-folders` wrote each `format` archive in `tests/folders`, with the answers that the build of that time gave.
 //! The folders name fixed ports, so the nodes run in a network namespace.
 
-use std::collections::BTreeMap;
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::Command;
@@ -18,8 +17,8 @@ use crate::harness::backups::REPLACE;
 use crate::harness::bucket::Bucket;
 use crate::harness::isolation::isolated;
 use crate::harness::program::{Ended, Running, run, runnel};
+use crate::harness::until;
 use crate::harness::web::{Scrape, expect};
-use crate::harness::{now_millis, until};
 
 const PORTS: [u16; 3] = [7400, 7401, 7402];
 const JOIN: &str = "127.0.0.1:7400,127.0.0.1:7401,127.0.0.1:7402";
@@ -72,20 +71,12 @@ pub fn assert_says_the_same(today: &Value, then: &Value) {
     }
 }
 
-/// The time for which the folders lay unused puts off `active_at`, by the same span for all channels of a shard.
 async fn assert_recorded_answers(answers: &[Value]) {
-    let mut gaps = BTreeMap::new();
     for answer in answers {
         let channel = format!("{} --topic {}", answer["channel"], answer["topic"]);
         let messages = call(&format!("read {channel}")).await.json_lines();
         assert_says_the_same(&messages.into(), &answer["messages"]);
-        let mut today = call(&format!("channel inspect {channel}")).await.json();
-        if let Some((shown, then)) = today["active_at"].as_u64().zip(answer["inspect"]["active_at"].as_u64())
-        {
-            assert!((then..=now_millis()).contains(&shown), "{channel} was active at {then}, not {shown}");
-            let gap = *gaps.entry(today["shard"].as_u64()).or_insert(shown - then);
-            today["active_at"] = (shown - gap).into();
-        }
+        let today = call(&format!("channel inspect {channel}")).await.json();
         assert_says_the_same(&today, &answer["inspect"]);
     }
 }

@@ -280,6 +280,7 @@ impl Leading<'_> {
                 let (clock, doubts) = (&self.cx.view.clock, &self.cx.state.summary.doubts);
                 info.doubt = clock.latest(self.cx.now).saturating_sub(info.time);
                 info.lead = clock.possible_lead(info.time, self.cx.now);
+                info.powered_on_at = self.cx.state.summary.powered_on_at;
                 info.doubts.extend(doubts.iter().map(|it| Doubt { until: it.until, width: it.width }));
                 self.cx.answer(reply_to.connection, reply_to.number, answer::Kind::Channel(info))
             }

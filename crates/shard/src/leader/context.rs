@@ -72,7 +72,9 @@ impl LeaderContext<'_> {
     pub fn knows_time(&mut self) -> bool {
         let clock = &self.view.clock;
         let summary = &self.state.summary;
-        let has_news = clock.leapt_to > summary.time || clock.powered_on_at > summary.powered_on_at;
+        let has_news = clock.leapt_to > summary.time
+            || clock.powered_on_at > summary.powered_on_at
+            || summary.awaits_restore_gap();
         if clock.has_walls_behind() || has_news || self.term.stands_still() {
             self.time();
         }

@@ -20,7 +20,7 @@ pub struct Leaps {
     proposed_lead: Option<Lead>,
     has_proposed_leap: bool,
     /// The start of the cluster whose gap this leader has proposed last.
-    proposed_power_on: u64,
+    proposed_power_on: Option<u64>,
     /// The greatest lag that has been logged since most wall clocks were last not ahead.
     logged_lag: u64,
     may_repeat_at: Instant,
@@ -29,14 +29,19 @@ pub struct Leaps {
 impl Leaps {
     /// Logs what has changed about the clocks.
     pub fn review(&mut self, cx: &mut LeaderContext) {
-        if cx.shard == ShardId::CONTROL || !cx.view.clock.is_settled(cx.now) {
+        let is_settled = cx.view.clock.is_settled(cx.now);
+        // A restore's gap must come before the first session, since it begins a generation.
+        if cx.shard == ShardId::CONTROL || !is_settled && !cx.state.summary.is_newly_restored {
             return;
         }
         cx.time();
         let powered_on_at = cx.view.clock.powered_on_at;
-        if let Some(to) = cx.term.unlogged_gap().filter(|_| powered_on_at > self.proposed_power_on) {
-            self.proposed_power_on = powered_on_at;
+        if let Some(to) = cx.term.unlogged_gap().filter(|_| Some(powered_on_at) > self.proposed_power_on) {
+            self.proposed_power_on = Some(powered_on_at);
             cx.proposals.push(Command::Gap { to, powered_on_at }, cx.now);
+        }
+        if !is_settled {
+            return;
         }
         let leap = cx.term.unlogged_leap();
         if let Some(to) = leap.filter(|_| !self.has_proposed_leap) {

@@ -120,18 +120,19 @@ impl Term {
     ///
     /// Clocks may have been set back while the shard had no running leader. The time then stands still until the log has the
     /// new [`Lead`], or a jump over that gap would end what is no longer due. So it does before a leap ahead is followed, and
-    /// after a reboot of every machine.
+    /// after a restore or a reboot of every machine.
     pub fn time(&mut self, summary: &Summary, clock: &Clock, wall: LogTime, now: Instant) -> LogTime {
         let (last, next) =
             (self.last_time.max(summary.time), self.running_time(summary.time, clock, wall, now));
+        // A quiet shard's last entry is old, but the gap begins only where the monotonic clocks stopped measuring.
+        let last = last.max(clock.before_gap.time_for(summary));
         let lead = summary.lead.unwrap_or_default();
         let must_stand = next > last + LEAD_TOLERANCE
             && clock.possible_lead(next, now) > lead.at_log_time(next) + LEAD_TOLERANCE
             // Clocks that keep going back must not stop the time for good.
             && (!self.is_announced || self.outdated_lead.is_none_or(|outdated| outdated == lead));
         self.outdated_lead = must_stand.then_some(lead);
-        // A restored shard must number its first generation by the present time.
-        let has_gap = clock.powered_on_at > summary.powered_on_at && !summary.is_newly_restored;
+        let has_gap = clock.powered_on_at > summary.powered_on_at || summary.awaits_restore_gap();
         self.unlogged_gap = has_gap.then_some(next);
         let has_leapt = !has_gap
             && next > last + LEAD_TOLERANCE

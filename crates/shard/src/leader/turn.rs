@@ -26,6 +26,8 @@ impl Leading<'_> {
             let is_thrifty = !self.cx.view.is_busy
                 && self.cx.shard != ShardId::CONTROL
                 && !self.cx.rate_limit.is_disk_full();
+            // A restored shard numbers its generation by the first time in its log, which must be the end of its gap.
+            let (time, doubt) = if self.cx.state.summary.is_newly_restored { (0, 0) } else { (time, doubt) };
             let data = self.cx.proposals.seal(time, doubt);
             let for_index = if is_rate_limited { self.cx.state.unread_key_bytes_of(&data) } else { 0 };
             let index =

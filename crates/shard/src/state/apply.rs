@@ -459,7 +459,11 @@ impl State {
                     observer.groups_removed(self, &[]);
                 }
                 Command::Gap { to, powered_on_at } => {
-                    self.skip_gap(to, powered_on_at);
+                    self.skip_gap(to);
+                    if self.summary.is_newly_restored {
+                        self.number_by_own_time();
+                    }
+                    (self.summary.powered_on_at, self.summary.is_at_backup_time) = (powered_on_at, false);
                     self.latest = self.latest.max(to);
                     observer.groups_removed(self, &[]);
                 }

@@ -108,14 +108,13 @@ impl State {
     }
 
     /// Like [`State::leap_to`], for a gap that no monotonic clock has measured. Even one that skips no time may change the lead.
-    pub(super) fn skip_gap(&mut self, to: LogTime, powered_on_at: u64) {
+    pub(super) fn skip_gap(&mut self, to: LogTime) {
         let from = self.summary.time;
         for eras in self.summary.topics.iter_mut().filter(|eras| eras.stats.may_have_names(from)) {
             eras.begin_era_after_gap(from, to.saturating_sub(from));
             recount(eras, &mut self.unsaved_parts);
         }
         self.summary.skip_to(to);
-        self.summary.powered_on_at = powered_on_at;
     }
 
     fn change_topic(&mut self, at: usize, topic: &Topic) {

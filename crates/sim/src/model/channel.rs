@@ -64,7 +64,10 @@ pub struct Life {
     /// 0 if there is none.
     pub number: u64,
     pub last: u64,
+    /// From when its lifetimes count.
     pub active_at: u64,
+    /// The same without the gaps since.
+    pub active_date: u64,
     /// The latest send or append that was accepted.
     written_at: u64,
     pub form: Form,
@@ -417,6 +420,11 @@ impl Channel {
 }
 
 impl Life {
+    pub fn note_activity(&mut self, now: u64) {
+        self.active_at = self.active_at.max(now);
+        self.active_date = self.active_at;
+    }
+
     /// Takes the messages up to this one out of the history, and says whether there were any.
     pub fn trim(&mut self, seq: u64) -> bool {
         let kept = self.steps.partition_point(|step| step.0 < seq);
@@ -447,8 +455,9 @@ impl Life {
 
     /// Messages leave the history in steps of `width`, of which a channel has eight at most.
     fn add(&mut self, terms: &Terms, now: u64, width: u64) {
-        let now = now.max(self.active_at);
-        (self.last, self.active_at, self.written_at) = (self.last + terms.count, now, now);
+        self.note_activity(now);
+        let now = self.active_at;
+        (self.last, self.written_at) = (self.last + terms.count, now);
         self.form.closed |= terms.form.closed;
         self.producers.extend(terms.producer.map(|it| (it.id, (it.epoch, it.seq))));
         if !terms.order.is_empty() {

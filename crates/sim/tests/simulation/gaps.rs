@@ -67,6 +67,49 @@ fn a_boot_with_fast_clocks_ends_no_lifetime() {
 }
 
 #[test]
+fn a_reboot_keeps_the_date_of_a_channel_s_last_activity() {
+    unjudged(3, |world, client| {
+        let plain = stream(world, client, "plain", Form::default());
+        let active_at = |world: &mut World| world.inspect(client, &plain).unwrap().active_at;
+        let before = active_at(world);
+        for error in [0, 40 * DAY_MS] {
+            reboot(world, error);
+            assert_eq!(active_at(world), before);
+        }
+        let send = world.send(client, &plain, 1);
+        world.outcome(send).unwrap();
+        let sent = active_at(world);
+        assert!(sent > before + 40 * DAY_MS as u64);
+        reboot(world, 0);
+        assert_eq!(active_at(world), sent);
+    });
+}
+
+#[test]
+fn the_quiet_time_before_a_reboot_counts_towards_expiry() {
+    // The node that is down first has saved an older time, and leads some of the shards again.
+    for (nodes, error) in [(1, 0), (3, 0), (3, 40 * DAY_MS)] {
+        unjudged(nodes, |world, client| {
+            let ends = world.now() + seconds(300);
+            let ttl = Form { expiry: Some(Expiry::Ttl(300_000)), ..Form::default() };
+            let streams =
+                Vec::from_iter((0..8).map(|it| stream(world, client, &it.to_string(), ttl.clone())));
+            if nodes > 1 {
+                world.cut_power(A);
+            }
+            world.run_for(seconds(230));
+            let off_at = world.now();
+            reboot(world, error);
+            let gap = world.now() - seconds(3) - off_at;
+            world.run_for(ends - seconds(1) - world.now());
+            assert!(streams.iter().all(|it| world.inspect(client, it).unwrap().exists));
+            world.run_for(gap + seconds(10));
+            assert!(!streams.iter().any(|it| world.inspect(client, it).unwrap().exists));
+        });
+    }
+}
+
+#[test]
 fn a_second_boot_with_the_same_fast_clocks_ends_no_stream_that_was_made_in_between() {
     unjudged(1, |world, client| {
         world.sent(client);

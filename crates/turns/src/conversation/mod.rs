@@ -19,6 +19,7 @@ use runnel_proto::wire::{Append, Appended, Follow, Followed, follow};
 use runnel_proto::{Code, Position};
 use view::Standing;
 
+use crate::gaps::Gaps;
 use crate::io::unless;
 use crate::json::Fields;
 use crate::topic::Topic;
@@ -40,6 +41,8 @@ pub struct Conversation {
     generation: u64,
     output_read: Option<OutputRead>,
     standing: Standing,
+    /// Those of its shard, at the latest inspect.
+    gaps: Gaps,
     shared: Option<Arc<Shared>>,
     /// Whether it has only the uncommitted records, because the bucket held the others up.
     lacks_cold_records: bool,
@@ -78,6 +81,7 @@ impl Conversation {
             generation,
             output_read,
             standing,
+            gaps: Gaps::default(),
             shared,
             lacks_cold_records: false,
         }

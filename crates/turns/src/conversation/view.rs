@@ -3,6 +3,7 @@
 use std::borrow::Cow;
 use std::fmt;
 
+use runnel_client_core::Outcome;
 use runnel_proto::Position;
 use runnel_proto::name::DEFAULT;
 use runnel_proto::wire::ChannelInfo;
@@ -10,8 +11,9 @@ use serde::Deserialize;
 
 use super::Conversation;
 use super::watch::HEARTBEAT;
+use crate::gaps::Gaps;
 use crate::json::Object;
-use crate::transcript::{Part, Reason, Status, Turn};
+use crate::transcript::{Moment, Part, Reason, Status, Turn};
 
 /// Names a turn's message for good. A restore gives its position to other messages, but in another generation.
 #[derive(Clone, Copy, PartialEq, Deserialize)]
@@ -82,7 +84,15 @@ impl Conversation {
 
     /// The turn that a worker should be running now.
     pub(super) fn due(&self) -> Option<&Turn> {
-        self.transcript.current().filter(|turn| turn.delay(self.topic.io.moment()) == 0)
+        let now = |turn: &Turn| Moment { put_off: turn.put_off(&self.gaps), ..self.topic.io.moment() };
+        self.transcript.current().filter(|turn| turn.delay(now(turn)) == 0)
+    }
+
+    /// The present, by which to decide whether a turn is due. The time and the gaps before it must come from one answer.
+    pub async fn moment_for(&self, turn: &Turn) -> Outcome<Moment> {
+        let info = self.topic.io.inspect(self.channel()).await?;
+        let time = if info.time == 0 { self.topic.io.time() } else { info.time };
+        Ok(Moment { time, lead: info.lead, put_off: turn.put_off(&Gaps::of(&info)) })
     }
 
     /// Gives the turns that look different because of it.
@@ -92,7 +102,8 @@ impl Conversation {
         let (Some(group), Some(last)) = (group, info.last.filter(|last| last.life == position.life)) else {
             return Vec::new();
         };
-        let paused = group.paused.unwrap_or_default();
+        let (paused, earlier_gaps) =
+            (group.paused.unwrap_or_default(), std::mem::replace(&mut self.gaps, Gaps::of(info)));
         // A shorter suspension may be the end of a postponement, or a worker's pause.
         let is_suspended = paused.suspended_until > self.topic.io.time() + HEARTBEAT.as_millis() as u64;
         let is_shown = before.pause.is_some_and(|pause| pause.retry_at == Some(paused.retry_at));
@@ -104,7 +115,10 @@ impl Conversation {
         if last <= position {
             self.standing.committed = group.committed.unwrap_or_default().seq;
         }
-        let changed = self.transcript.unfinished().filter(|turn| before.of(turn) != self.standing.of(turn));
+        let changed = self.transcript.unfinished().filter(|turn| {
+            before.of(turn) != self.standing.of(turn)
+                || turn.put_off(&earlier_gaps) != turn.put_off(&self.gaps)
+        });
         changed.map(|turn| turn.seq).collect()
     }
 
@@ -128,6 +142,7 @@ impl Conversation {
 
     pub(super) fn show_without_content(&self, turn: &Turn) -> Object {
         let ((pause, is_skipped), parts) = (self.standing.of(turn), &*self.visible_parts(turn));
+        let until = turn.until.map(|until| until.saturating_add(turn.put_off(&self.gaps)));
         let shown = Object::default().with("id", &turn.id);
         let shown = match pause {
             _ if is_skipped => shown.with("status", Status::Failed),
@@ -142,7 +157,7 @@ impl Conversation {
             .with("cursor", self.cursor(turn).to_string())
             .with("attempt", turn.attempt)
             .with("resumed", turn.resumed)
-            .with("until", pause.filter(|it| !it.is_parked).and_then(|it| it.retry_at).or(turn.until))
+            .with("until", pause.filter(|it| !it.is_parked).and_then(|it| it.retry_at).or(until))
             .with("stopping", turn.halt.is_some())
             .with("wait", &turn.wait)
             .with("replies", &turn.replies)

@@ -358,7 +358,7 @@ pub async fn reply(topic: Topic, Reply { conversation, id, name, value }: Reply)
     let name = name.or(awaited.clone()).ok_or_else(not_waiting)?;
     if awaited.as_ref() == Some(&name) {
         let record = Object::of_type("reply").with("id", &id).with("name", &name).with("value", &value);
-        let record = record.with_some("lead", Some(topic.io.moment().lead).filter(|&lead| lead > 0));
+        let record = record.with_flag("in_time", turn.delay(conversation.moment_for(turn).await?) > 0);
         let append = conversation
             .waking(Some(outgoing(record)), Wake { through: turn.seq, also: 0, keeps_failures: true });
         if !conversation.append_unless_deleted(append).await? {

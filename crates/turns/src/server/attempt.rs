@@ -16,6 +16,7 @@ use super::draft::{Draft, Ending, Step};
 use super::worker::Worker;
 use super::{Server, suspects};
 use crate::conversation::{Conversation, Want};
+use crate::gaps::Since;
 use crate::io::{Event, outgoing, private, race, refused, unless};
 use crate::json::{Object, encode};
 use crate::patience::Patience;
@@ -111,7 +112,7 @@ impl Worker<'_> {
         if let Some(error) = problem {
             io.emit(Event::Problem { call: server.call, conversation: name, error });
         }
-        let now = if ending.has_span() { self.latest_time().await? } else { io.time() };
+        let now = if ending.is_timed() { self.latest_time().await? } else { Since::default() };
         self.record_answer(
             ending.to_record(&turn.id, resumed, now),
             (&answer, kept),
@@ -122,10 +123,10 @@ impl Worker<'_> {
     }
 
     /// The latest that it can be now. An earlier reading gives only the earliest, from which a span would end too soon.
-    async fn latest_time(&self) -> Outcome<u64> {
+    async fn latest_time(&self) -> Outcome<Since> {
         let io = &self.server.topic.io;
         let info = Patience::new(io).repeat(|| io.inspect(self.conversation.channel())).await?;
-        Ok(io.time().max(info.time.saturating_add(info.doubt)))
+        Ok(Since::of(&info, io.time()))
     }
 
     /// What the host makes a handler's argument of.

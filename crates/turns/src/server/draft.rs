@@ -11,6 +11,7 @@ use serde_json::Number;
 use serde_json::value::RawValue;
 
 use super::pieces::Pieces;
+use crate::gaps::Since;
 use crate::io::refused;
 use crate::json::{Json, MAX_DEPTH, Object, encode};
 use crate::topic::check_label;
@@ -73,17 +74,18 @@ impl Ending {
         Ending { status, until: None, wait: None, error: (status == Status::Failed).then(Reason::skipped) }
     }
 
-    pub fn has_span(&self) -> bool {
-        matches!(self.until, Some(Due::After(_)))
+    pub fn is_timed(&self) -> bool {
+        self.until.is_some()
     }
 
-    pub fn to_record(&self, id: &str, resumed: Option<Resumed>, now: u64) -> Object {
+    pub fn to_record(&self, id: &str, resumed: Option<Resumed>, now: Since) -> Object {
         let until = self.until.map(|due| match due {
             Due::At(time) => time,
-            Due::After(span) => now.saturating_add(span),
+            Due::After(span) => now.time.saturating_add(span),
         });
         (Object::of_type("end").with("id", id).with("status", self.status).with("resumed", resumed))
             .with_some("until", until)
+            .with_some("since", until.and(Some(now)))
             .with_flag("time_of_day", matches!(self.until, Some(Due::At(_))))
             .with_some("wait", self.wait.as_ref())
             .with_some("error", self.error.as_ref())

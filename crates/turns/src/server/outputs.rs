@@ -16,6 +16,7 @@ use runnel_proto::{Position, Token};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::conversation::{Conversation, Want, index};
+use crate::gaps::Gaps;
 use crate::io::{Io, outgoing};
 use crate::json::Object;
 use crate::patience::is_setback;
@@ -86,9 +87,7 @@ pub async fn release(io: &Io, output: Channel, last: Position) {
 pub async fn sweep(topic: &Topic, quiet: u64) -> Outcome<()> {
     let mut outcome = Ok(());
     for output in topic.io.channels(&topic.outputs, "", true).await? {
-        let is_closed = output.form.as_ref().is_some_and(|form| form.closed);
-        if (is_closed || topic.io.time().saturating_sub(output.active_at) >= quiet)
-            && let Err(failure) = sweep_one(topic, &output).await
+        if let Err(failure) = sweep_one(topic, &output, quiet).await
             && failure.error().is_transient()
         {
             outcome = Err(failure);
@@ -97,10 +96,21 @@ pub async fn sweep(topic: &Topic, quiet: u64) -> Outcome<()> {
     outcome
 }
 
-async fn sweep_one(topic: &Topic, output: &ChannelInfo) -> Outcome<()> {
+async fn sweep_one(topic: &Topic, output: &ChannelInfo, quiet: u64) -> Outcome<()> {
     let (Some((name, epoch)), Some(last)) = (Topic::parse_output(&output.name), output.last) else {
         return Ok(());
     };
+    let is_closed = output.form.as_ref().is_some_and(|form| form.closed);
+    if !is_closed && quiet > 0 {
+        if topic.io.time().saturating_sub(output.active_at) < quiet {
+            return Ok(());
+        }
+        // A gap is no silence of its worker's.
+        let info = topic.io.inspect(topic.output(name, epoch)).await?;
+        if topic.io.time().saturating_sub(Gaps::of(&info).put_off(info.active_at)) < quiet {
+            return Ok(());
+        }
+    }
     // Chunks are written only after their `start`, so a transcript that is read now has that record.
     let conversation = Conversation::loaded(topic, name, Want::Last(0)).await?;
     if conversation.transcript.output != Some(epoch) {

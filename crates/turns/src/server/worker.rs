@@ -30,10 +30,11 @@ use super::suspects::Suspicion;
 use super::{Server, outputs};
 use crate::conversation::writes::MAX_RACES;
 use crate::conversation::{Conversation, Want, index, removal};
+use crate::gaps::Since;
 use crate::io::{Event, Loan, outgoing, race, refused, unless};
 use crate::json::Object;
 use crate::patience::{Patience, is_setback};
-use crate::transcript::{Answer, CHECKPOINT_EVERY, Mark, Status, Turn, Usage};
+use crate::transcript::{Answer, CHECKPOINT_EVERY, Mark, Moment, Status, Turn, Usage};
 use crate::watched::lock;
 
 /// These errors mean that the turn has passed to another worker, or that a shard was out of reach. They are not the
@@ -235,6 +236,15 @@ impl Worker<'_> {
         Some(self.conversation.listing()?.keep_writing(&self.server.topic, &self.loan.name))
     }
 
+    /// The present, for the current turn.
+    async fn moment(&self) -> Outcome<Moment> {
+        let (io, conversation) = (&self.server.topic.io, &self.conversation);
+        match conversation.transcript.current().filter(|turn| turn.until.is_some()) {
+            Some(turn) => Patience::new(io).repeat(|| conversation.moment_for(turn)).await,
+            None => Ok(io.moment()),
+        }
+    }
+
     /// How many attempts at the current turn the broker has counted as failed.
     pub(super) fn failures(&self) -> u32 {
         // A commit clears the broker's count, which then belonged to an earlier record.
@@ -247,8 +257,8 @@ impl Worker<'_> {
         let (mut races, mut foreign_epoch) = (0, 0);
         loop {
             self.settle_interrupts().await?;
-            let transcript = &self.conversation.transcript;
-            if transcript.current().is_none_or(|turn| turn.delay(topic.io.moment()) > 0) {
+            let (transcript, now) = (&self.conversation.transcript, self.moment().await?);
+            if transcript.current().is_none_or(|turn| turn.delay(now) > 0) {
                 return Ok(None);
             }
             let epoch = transcript.summary.epoch;
@@ -278,7 +288,7 @@ impl Worker<'_> {
             // Workers never commit an unfinished turn's message, so somebody has skipped this one.
             let halt = turn.halt.or((turn.seq <= self.loan.held.committed.seq).then_some(Status::Failed));
             let record = match halt {
-                Some(status) => Ending::halted(status).to_record(&turn.id, turn.resumed, topic.io.time()),
+                Some(status) => Ending::halted(status).to_record(&turn.id, turn.resumed, Since::default()),
                 None => {
                     if self.suspicion.is_none() {
                         self.suspicion = Some(Suspicion::admit(self.server, name, &turn, self.failures()));
@@ -456,13 +466,12 @@ impl Worker<'_> {
         for races in 0.. {
             self.settle_interrupts().await?;
             self.commit().await?;
-            let transcript = &self.conversation.transcript;
-            let (delay, expected_last) =
-                match transcript.current().map_or(0, |turn| turn.suspension(self.loan.io.moment())) {
-                    0 => break,
-                    delay if races < MAX_RACES => (delay, Some(transcript.position)),
-                    delay => (delay.min(SETBACK.as_millis() as u64), None),
-                };
+            let (transcript, now) = (&self.conversation.transcript, self.moment().await?);
+            let (delay, expected_last) = match transcript.current().map_or(0, |turn| turn.suspension(now)) {
+                0 => break,
+                delay if races < MAX_RACES => (delay, Some(transcript.position)),
+                delay => (delay.min(SETBACK.as_millis() as u64), None),
+            };
             let effects =
                 Some(Effects { group: Some(effects::Group::SuspendFor(delay)), trim_through: None });
             let suspended = self.append(Append { effects, expected_last, ..Append::default() }).await;

@@ -30,6 +30,7 @@ use runnel_proto::Position;
 use runnel_proto::wire::Message;
 pub use turn::{Moment, Reason, Resumed, Status, Turn, Usage, Wait, size_of_message};
 
+use crate::gaps::Since;
 use crate::json::{Fields, Json};
 
 /// A repeated stop is recognised among this many of the latest that had keys.
@@ -377,6 +378,7 @@ impl Transcript {
         (turn.status, turn.resumed, turn.error) = (status, record.get("resumed"), record.get("error"));
         (turn.until, turn.wait) = (record.get("until"), record.get("wait"));
         turn.is_time_of_day = record.is_true("time_of_day");
+        (turn.since, turn.paused_at) = (record.get("since").unwrap_or(Since::at(time)), time);
         match turn.halt {
             Some(halt) if is_pause => _ = self.halt(seq, halt, time),
             None if is_pause => {}
@@ -404,8 +406,10 @@ impl Transcript {
         let (name, value): (String, Json) = (record.get("name")?, record.get("value")?);
         let (size, turn) = (size_of_message(&value, value.get().len()), self.turn_mut(seq));
         turn.wait.take_if(|wait| wait.name == name)?;
-        let now = Moment { time, lead: record.get("lead").unwrap_or(0) };
-        turn.replies.insert(name, if turn.delay(now) > 0 { value } else { Json::null() });
+        // Only its writer could ask the shard about gaps.
+        let now = Moment { time, lead: record.get("lead").unwrap_or(0), put_off: 0 };
+        let is_in_time = record.is_true("in_time") || turn.delay(now) > 0;
+        turn.replies.insert(name, if is_in_time { value } else { Json::null() });
         (turn.status, turn.until) = (Status::Queued, None);
         self.summary.size = self.summary.size.saturating_add(size);
         Some(seq)

@@ -237,7 +237,7 @@ proptest! {
 fn a_turn_that_waits_only_for_slow_or_absent_clocks_is_suspended_for_a_minute_at_a_time() {
     let transcript = replay([json!({"type": "message", "id": "a", "content": "hello"})]);
     let turn = Turn { until: Some(900_000), is_time_of_day: true, ..transcript.current().unwrap().clone() };
-    let suspension = |(time, lead)| turn.suspension(turn::Moment { time, lead });
+    let suspension = |(time, lead)| turn.suspension(turn::Moment { time, lead, put_off: 0 });
     let moments = [(100_000, 0), (100_000, 1 << 40), (950_000, 1 << 40), (950_000, 55_000), (950_000, 0)];
     assert_eq!(moments.map(suspension), [800_000, 800_000, 60_000, 5_000, 0]);
 }

@@ -7,6 +7,7 @@ use runnel_proto::wire::Message;
 use serde::{Deserialize, Serialize};
 
 use super::{Answer, Mark, Part};
+use crate::gaps::{Gaps, Since};
 use crate::json::{Fields, Json};
 
 /// A conversation's size estimates what a reader keeps in memory. Beyond their bytes, it counts this much for each
@@ -71,6 +72,8 @@ impl Reason {
 pub struct Moment {
     pub time: u64,
     pub lead: u64,
+    /// See [`Turn::put_off`].
+    pub put_off: u64,
 }
 
 /// How often a turn whose time of day has come by the cluster's time asks whether most clocks have reached it too.
@@ -107,6 +110,10 @@ pub struct Turn {
     pub until: Option<u64>,
     /// Whether `until` is a time of day that the handler has given, and not the end of a span.
     pub is_time_of_day: bool,
+    /// The shard's clock when `until` was chosen.
+    pub since: Since,
+    /// The date of the record that has set `until`.
+    pub paused_at: u64,
     pub wait: Option<Wait>,
     /// A wait that has timed out has null.
     pub replies: BTreeMap<String, Json>,
@@ -187,6 +194,8 @@ impl Turn {
             resumed: None,
             until: None,
             is_time_of_day: false,
+            since: Since::default(),
+            paused_at: 0,
             wait: None,
             replies: BTreeMap::new(),
             steps: BTreeMap::new(),
@@ -256,9 +265,20 @@ impl Turn {
     }
 
     /// How many milliseconds remain until a postponed or waiting turn is due. It is 0 for any other turn.
-    pub fn delay(&self, Moment { time, lead }: Moment) -> u64 {
-        let now = if self.is_time_of_day { time.saturating_sub(lead) } else { time };
+    pub fn delay(&self, Moment { time, lead, put_off }: Moment) -> u64 {
+        let now = time.saturating_sub(if self.is_time_of_day { lead.max(put_off) } else { put_off });
         self.until.map_or(0, |until| until.saturating_sub(now))
+    }
+
+    /// By how many milliseconds its shard's gaps put `until` off. A timeout discards a reply, so even one at a time of day
+    /// keeps what was left of it. Only a postponement until a time goes by the clocks alone.
+    pub fn put_off(&self, gaps: &Gaps) -> u64 {
+        if self.until.is_none() || self.is_time_of_day && self.status != Status::Waiting {
+            return 0;
+        }
+        // `since` allows for the doubt of its own time already, which must not count twice.
+        let skipped = gaps.put_off(self.since.time.min(self.paused_at)).saturating_sub(self.since.time);
+        skipped.saturating_add(if self.is_time_of_day { gaps.kept_lead(self.since) } else { 0 })
     }
 
     /// For how long to suspend its conversation. A lead can end at any time, so a turn that waits only for that looks again.

@@ -855,7 +855,7 @@ class Page(_message.Message):
     def __init__(self, messages: _Optional[_Iterable[_Union[Message, _Mapping]]] = ..., end: _Optional[_Union[Position, _Mapping]] = ..., generation: _Optional[int] = ...) -> None: ...
 
 class ChannelInfo(_message.Message):
-    __slots__ = ("name", "exists", "first", "last", "active_at", "groups", "shard", "leader", "nodes", "unread_bytes", "unread_since", "form", "suspended_without_groups_until", "last_cold", "history_bytes", "time", "doubt", "lead", "doubts", "generation")
+    __slots__ = ("name", "exists", "first", "last", "active_at", "groups", "shard", "leader", "nodes", "unread_bytes", "unread_since", "form", "suspended_without_groups_until", "last_cold", "history_bytes", "time", "doubt", "lead", "doubts", "powered_on_at", "generation")
     class Doubt(_message.Message):
         __slots__ = ("until", "width")
         UNTIL_FIELD_NUMBER: _ClassVar[int]
@@ -882,6 +882,7 @@ class ChannelInfo(_message.Message):
     DOUBT_FIELD_NUMBER: _ClassVar[int]
     LEAD_FIELD_NUMBER: _ClassVar[int]
     DOUBTS_FIELD_NUMBER: _ClassVar[int]
+    POWERED_ON_AT_FIELD_NUMBER: _ClassVar[int]
     GENERATION_FIELD_NUMBER: _ClassVar[int]
     name: bytes
     exists: bool
@@ -902,8 +903,9 @@ class ChannelInfo(_message.Message):
     doubt: int
     lead: int
     doubts: _containers.RepeatedCompositeFieldContainer[ChannelInfo.Doubt]
+    powered_on_at: int
     generation: int
-    def __init__(self, name: _Optional[bytes] = ..., exists: bool = ..., first: _Optional[_Union[Position, _Mapping]] = ..., last: _Optional[_Union[Position, _Mapping]] = ..., active_at: _Optional[int] = ..., groups: _Optional[_Iterable[_Union[GroupInfo, _Mapping]]] = ..., shard: _Optional[int] = ..., leader: _Optional[int] = ..., nodes: _Optional[_Iterable[int]] = ..., unread_bytes: _Optional[int] = ..., unread_since: _Optional[int] = ..., form: _Optional[_Union[Form, _Mapping]] = ..., suspended_without_groups_until: _Optional[int] = ..., last_cold: _Optional[_Union[Position, _Mapping]] = ..., history_bytes: _Optional[int] = ..., time: _Optional[int] = ..., doubt: _Optional[int] = ..., lead: _Optional[int] = ..., doubts: _Optional[_Iterable[_Union[ChannelInfo.Doubt, _Mapping]]] = ..., generation: _Optional[int] = ...) -> None: ...
+    def __init__(self, name: _Optional[bytes] = ..., exists: bool = ..., first: _Optional[_Union[Position, _Mapping]] = ..., last: _Optional[_Union[Position, _Mapping]] = ..., active_at: _Optional[int] = ..., groups: _Optional[_Iterable[_Union[GroupInfo, _Mapping]]] = ..., shard: _Optional[int] = ..., leader: _Optional[int] = ..., nodes: _Optional[_Iterable[int]] = ..., unread_bytes: _Optional[int] = ..., unread_since: _Optional[int] = ..., form: _Optional[_Union[Form, _Mapping]] = ..., suspended_without_groups_until: _Optional[int] = ..., last_cold: _Optional[_Union[Position, _Mapping]] = ..., history_bytes: _Optional[int] = ..., time: _Optional[int] = ..., doubt: _Optional[int] = ..., lead: _Optional[int] = ..., doubts: _Optional[_Iterable[_Union[ChannelInfo.Doubt, _Mapping]]] = ..., powered_on_at: _Optional[int] = ..., generation: _Optional[int] = ...) -> None: ...
 
 class GroupInfo(_message.Message):
     __slots__ = ("name", "committed", "unread", "holder", "paused", "failure_reason")
