@@ -13,13 +13,13 @@ use runnel_proto::wire::channel_info::Doubt;
 use runnel_proto::wire::{Appended, Empty, Held, Paused, Route, answer, event};
 use runnel_proto::{Code, Error, Position, ShardId, Token};
 
-use super::inspect::describe_channel;
+use super::admission::rights::check_room_to_return;
+use super::context::query::{Condition, Query, Wanted};
+use super::context::reply_to::ReplyTo;
+use super::context::timer_queue::Timer;
+use super::delivery::inspect::describe_channel;
 use super::leading::{HeldBack, Leading};
-use super::query::{Condition, Query, Wanted};
-use super::reply_to::ReplyTo;
-use super::rights::check_room_to_return;
-use super::timer_queue::Timer;
-use super::topics::confirmed_description;
+use super::upkeep::topics::confirmed_description;
 use crate::state::{Outcome, Recollection, SlotId};
 
 /// A change of the description is not answered until every node that is there has heard of it, or this long has passed.

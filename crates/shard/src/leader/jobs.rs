@@ -6,12 +6,12 @@ use runnel_model::storage::{Job, JobId, Missing, Records};
 use runnel_proto::wire::{Page, answer};
 use runnel_proto::{Code, Error, wire};
 
+use super::context::reads::Reading;
+use super::context::reply_to::ReplyTo;
+use super::delivery::holders::Holders;
+use super::delivery::pages::answer_listing;
 use super::delivery::{not_held, too_late};
-use super::holders::Holders;
 use super::leading::{Leading, Parts};
-use super::pages::answer_listing;
-use super::reads::Reading;
-use super::reply_to::ReplyTo;
 use crate::state::HoldId;
 
 /// A client whose messages are damaged.
@@ -65,7 +65,8 @@ impl Leading<'_> {
                         answer::Kind::Refused(match (asked.start, slot.filter(|_| is_connected)) {
                             (Some(wire::read::Start::From(_)), _) => Code::NotHeld.into(),
                             (_, Some(slot)) => {
-                                super::pages::begin_read(reply_to, slot, asked, &mut self.cx).err()?
+                                super::delivery::pages::begin_read(reply_to, slot, asked, &mut self.cx)
+                                    .err()?
                             }
                             (_, None) => Error::new(
                                 Code::Overloaded,

@@ -8,28 +8,28 @@ use runnel_model::stats::Full;
 use runnel_model::time::Instant;
 use runnel_proto::wire::{Cluster, Credit, Pass};
 
-use super::archiving::Archiving;
-use super::bindings::Bindings;
+use super::admission::bindings::Bindings;
+use super::admission::deferred::DeferredCalls;
+use super::admission::forecasts::Forecasts;
+use super::admission::latecomers::Latecomers;
 use super::context::LeaderContext;
-use super::deaths::DeathCount;
-use super::deferred::DeferredCalls;
-use super::departures::Departures;
-use super::discounts::Discounts;
-use super::follows::Follows;
-use super::forecasts::Forecasts;
-use super::holders::Holders;
-use super::holds::Holds;
-use super::invitations::Invitations;
-use super::latecomers::Latecomers;
-use super::leaps::Leaps;
-use super::pages::Pages;
+use super::context::query::{JoinCall, Query};
+use super::context::reply_to::FollowId;
+use super::delivery::follows::Follows;
+use super::delivery::holders::Holders;
+use super::delivery::holds::Holds;
+use super::delivery::invitations::Invitations;
+use super::delivery::pages::Pages;
 use super::pools::Pools;
-use super::query::{JoinCall, Query};
-use super::recount::Recounts;
-use super::reply_to::FollowId;
-use super::restamp::Restamps;
-use super::stored_count::StoredCount;
-use super::topics::Topics;
+use super::pools::departures::Departures;
+use super::upkeep::archiving::Archiving;
+use super::upkeep::deaths::DeathCount;
+use super::upkeep::discounts::Discounts;
+use super::upkeep::leaps::Leaps;
+use super::upkeep::recount::Recounts;
+use super::upkeep::restamp::Restamps;
+use super::upkeep::stored_count::StoredCount;
+use super::upkeep::topics::Topics;
 use crate::state::{HoldId, SlotId};
 
 /// A query that may not be answered yet, although the log has reached it.
@@ -191,7 +191,7 @@ impl Leading<'_> {
     /// Begins the shard's part in the node's count of what each subject has stored.
     pub fn count_stored(&mut self) {
         self.parts.stored_count.begin(&mut self.cx);
-        self.cx.timers.arm(super::timer_queue::Timer::StoredCount);
+        self.cx.timers.arm(super::context::timer_queue::Timer::StoredCount);
     }
 
     /// Tells the control group's leader that every shard has the topics of `version`, or later ones.

@@ -7,62 +7,22 @@
 //!
 //! | Layer | Files |
 //! |---|---|
-//! | [`Leading`] takes the inputs, and owns nothing. | `calls` and `connections` from clients; `turn`, `watch` and `answers` from the log; `jobs` from the disk; `timers`; `recalls` |
-//! | Each part owns one kind of state. `leading` lists them. | `topics`, `bindings`, `holds`, `follows`, `invitations`, `pages`, `pools`, `departures`, `recount`, `restamp`, `stored_count`, `discounts`, `archiving`, `leaps` |
-//! | Every part may use what is in the `context`. | `term`, `proposals`, `rate_limit`, `reads` |
+//! | [`Leading`] takes the inputs, and owns nothing. | `admission::calls` and `admission::connections` from clients; `turn`, `watch` and `answers` from the log; `jobs` from the disk; `timers`; `pools::recalls` |
+//! | Each part owns one kind of state. `leading` lists them. | The rest of `admission`, `delivery`, `pools` and `upkeep` |
+//! | Every part may use what is in the `context`. | `context` |
 
-mod abandonment;
+mod admission;
 mod answers;
-mod appends;
-mod archiving;
-mod audited;
-mod bindings;
-mod budget;
-mod calls;
-mod connections;
 mod context;
-mod deaths;
-mod deferred;
 mod delivery;
-mod departures;
-mod discounts;
-mod evidence;
-mod follows;
-mod forecasts;
-mod holders;
-mod holds;
-mod inspect;
-mod intake;
-mod invitations;
 mod jobs;
-mod latecomers;
 mod leading;
-mod leaps;
-mod loans;
-mod pages;
 mod pools;
-mod proposals;
-mod query;
-mod rate_limit;
-mod reads;
-mod recalls;
-mod recount;
-mod redaction;
-mod reply_to;
-mod restamp;
-mod rights;
 mod service;
 mod stopwatch;
-mod stored_commits;
-mod stored_count;
-mod stragglers;
-mod sweep;
-mod target;
-mod term;
-mod timer_queue;
 mod timers;
-mod topics;
 mod turn;
+mod upkeep;
 mod watch;
 
 use std::collections::BTreeMap;
@@ -79,16 +39,16 @@ use crate::context::{Context, ReadContext};
 use crate::prefetch::prefetch;
 use crate::state::State;
 use context::LeaderContext;
+use context::proposals::Proposals;
+use context::rate_limit::RateLimit;
+use context::reads::Reads;
+use context::term::Term;
+use context::timer_queue::{Timer, TimerQueue};
 use leading::Parts;
-use proposals::Proposals;
-use rate_limit::RateLimit;
-use reads::Reads;
-use term::Term;
-use timer_queue::{Timer, TimerQueue};
 
 pub use context::VotersRoom;
+pub use context::rate_limit::{Allowance, last_allowance, shard_allowance};
 pub use leading::Leading;
-pub use rate_limit::{Allowance, last_allowance, shard_allowance};
 pub use service::Progress;
 pub use stopwatch::Lap;
 pub use watch::Watch;

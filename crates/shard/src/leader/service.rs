@@ -14,7 +14,7 @@ use runnel_proto::ShardId;
 use runnel_proto::wire::replica_status::Service;
 
 use super::Leader;
-use super::evidence::is_within;
+use super::context::evidence::is_within;
 use super::leading::Leading;
 use crate::context::ReadContext;
 use crate::state::State;
@@ -156,8 +156,8 @@ mod tests {
 
     use super::*;
     use crate::context::Fixture;
-    use crate::leader::evidence::SHEDDING_LINGERS;
-    use crate::leader::reads::Reading;
+    use crate::leader::context::evidence::SHEDDING_LINGERS;
+    use crate::leader::context::reads::Reading;
     use crate::state::HoldId;
 
     #[test]

@@ -8,12 +8,12 @@ use runnel_proto::ShardId;
 
 use super::Leader;
 use super::context::VotersRoom;
+use super::context::proposals::Proposals;
+use super::context::rate_limit::RateLimit;
+use super::context::reads::Reads;
+use super::context::term::Term;
+use super::context::timer_queue::{Timer, TimerQueue};
 use super::leading::{Leading, Parts};
-use super::proposals::Proposals;
-use super::rate_limit::RateLimit;
-use super::reads::Reads;
-use super::term::Term;
-use super::timer_queue::{Timer, TimerQueue};
 use crate::context::ReadContext;
 use crate::state::State;
 use crate::timer::{Clocks, Due};

@@ -5,8 +5,8 @@ use runnel_model::time::Instant;
 use runnel_proto::ShardId;
 use runnel_proto::wire::{Route, event};
 
+use super::context::timer_queue::Timer;
 use super::leading::Leading;
-use super::timer_queue::Timer;
 use crate::consensus::Consensus;
 
 impl Leading<'_> {

@@ -10,10 +10,10 @@ use runnel_proto::{Code, Token};
 
 use super::Leader;
 use super::answers::to_answer;
+use super::context::timer_queue::Timer;
 use super::leading::{Leading, Parts};
-use super::stragglers::Job;
-use super::timer_queue::Timer;
-use super::topics::report_topics;
+use super::pools::stragglers::Job;
+use super::upkeep::topics::report_topics;
 use crate::context::Context;
 use crate::state::{Applied, Observer, Outcome, Prepared, SlotId, State, Subject};
 

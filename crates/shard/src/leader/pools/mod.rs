@@ -6,7 +6,11 @@
 //! What must not happen is that a channel is forgotten: each is either in its pools' [`Waiting`], or
 //! will be met by a sweep of the index's unread channels.
 
+pub(super) mod departures;
+pub(super) mod loans;
 mod members;
+pub(super) mod recalls;
+pub(super) mod stragglers;
 mod waiting;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -21,14 +25,14 @@ use runnel_proto::wire::{Empty, Offer, Pass, PoolCensus, Rejoin, answer, event};
 use runnel_proto::{Code, Error, Token};
 
 use super::context::LeaderContext;
-use super::holders::Holders;
-use super::query::{JoinCall, Scope};
-use super::stragglers::Job;
-use super::sweep::Sweep;
-use super::timer_queue::Timer;
+use super::context::query::{JoinCall, Scope};
+use super::context::timer_queue::Timer;
+use super::delivery::holders::Holders;
+use super::upkeep::sweep::Sweep;
 use crate::state::{SlotId, Subject};
 use crate::timer::Due;
 use members::{MemberId, Members};
+use stragglers::Job;
 use waiting::{Age, Candidate, Now, Waiting};
 
 /// Each change of a channel is held against every pool of its shard.

@@ -1,0 +1,261 @@
+//! `read` and `list`, which need the disk, and so take their turns in the connection's ready set.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use bytes::Bytes;
+use prost::Message;
+use runnel_model::channel::Key;
+use runnel_model::early_dates::EarlyDates;
+use runnel_model::ids::{ConnectionId, GroupId, Map, TopicId};
+use runnel_model::storage;
+use runnel_model::storage::{Job, Records};
+use runnel_proto::limits::PAGE_BYTES;
+use runnel_proto::wire::{Listing, Page, answer, read};
+use runnel_proto::{Code, Error, Position, wire};
+
+use super::holders::Holders;
+use super::inspect::describe_channel;
+use super::{answer_from_memory, expect_read, not_held, plan_read, sheds_read, start_read, too_late};
+use crate::context::{ReadKind, Turn};
+use crate::leader::context::LeaderContext;
+use crate::leader::context::query::{PageCall, PageKind, page_limit};
+use crate::leader::context::reads::{Began, ErasSeen, Reading};
+use crate::leader::context::reply_to::ReplyTo;
+use crate::state::SlotId;
+
+/// The most `read` and `list` calls that one session may have waiting in a shard.
+const MAX_WAITING: usize = 4_096;
+
+/// The `read` and `list` calls that wait for their turns.
+#[derive(Default)]
+pub struct Pages {
+    by_connection: Map<ConnectionId, VecDeque<PageCall>>,
+}
+
+impl Pages {
+    pub fn queue(&mut self, page: PageCall, cx: &mut LeaderContext) {
+        let ReplyTo { connection, number, .. } = page.reply_to;
+        let waiting = self.by_connection.entry(connection).or_default();
+        if waiting.len() < MAX_WAITING {
+            waiting.push_back(page);
+            cx.local.clients.count_pages(connection, 1);
+            cx.local.clients.enqueue(connection, cx.shard, Turn::Page);
+        } else {
+            if let Some(slot) = page.slot() {
+                cx.state.table.unpin(slot);
+            }
+            cx.refuse(connection, number, Code::Overloaded);
+        }
+    }
+
+    /// A `read` or `list` has its turn.
+    pub fn serve(&mut self, connection: ConnectionId, cx: &mut LeaderContext) {
+        let Some(pages) = self.by_connection.get_mut(&connection) else { return };
+        let Some(page) = pages.pop_front() else { return };
+        // Only the calls that wait are counted, so the memory of a burst must not outlast it.
+        if pages.len() < pages.capacity() / 4 {
+            pages.shrink_to(2 * pages.len() + 4);
+        }
+        cx.local.clients.count_pages(connection, -1);
+        match page.kind {
+            PageKind::List(topic, unread_by, list) => {
+                begin_listing(page.reply_to, topic, unread_by, list, cx)
+            }
+            PageKind::Read(slot, read) => {
+                if let Err(error) = begin_read(page.reply_to, slot, read, cx) {
+                    cx.refuse(connection, page.reply_to.number, error);
+                }
+                cx.state.table.unpin(slot);
+            }
+        }
+    }
+
+    /// Drops a connection's calls. Its client makes them again wherever it opens the shard next.
+    pub fn end_all_of(&mut self, connection: ConnectionId, cx: &mut LeaderContext) {
+        let pages = self.by_connection.remove(&connection).unwrap_or_default();
+        cx.local.clients.count_pages(connection, -(pages.len() as isize));
+        for slot in pages.iter().filter_map(PageCall::slot) {
+            cx.state.table.unpin(slot);
+        }
+    }
+}
+
+fn listing_start(topic: TopicId, cx: &LeaderContext) -> Began {
+    let eras = cx
+        .state
+        .summary
+        .eras(topic)
+        .map(|eras| ErasSeen { present_from: eras.present().from, count: eras.count() });
+    Began { saved_index: cx.state.saved_index(), time: cx.state.summary.time, eras }
+}
+
+pub fn begin_read(
+    reply_to: ReplyTo,
+    slot: SlotId,
+    read: wire::Read,
+    cx: &mut LeaderContext,
+) -> Result<(), Error> {
+    let record = cx.state.record(slot);
+    if !record.exists() {
+        return Err(Code::NoSuchChannel.into());
+    }
+    let (oldest, end) = (record.position(record.first()), record.position(record.last));
+    let before_leaps = |time| EarlyDates::earliest_date(&cx.state.summary.leap_dates, time);
+    let (first, since) = match read.start {
+        None => (oldest, 0),
+        Some(read::Start::Since(time)) => {
+            (oldest, EarlyDates::earliest_date(&cx.state.summary.early_dates, time).min(before_leaps(time)))
+        }
+        Some(read::Start::Last(count)) => {
+            (oldest.max(record.position(record.last.saturating_sub(count) + 1)), 0)
+        }
+        Some(read::Start::From(from)) if from.life == 0 => (record.position(1), 0),
+        Some(read::Start::From(from)) => (Position::new(from.life, from.seq.max(1)), 0),
+    };
+    // A record's own times allow for doubt, but not for leaps.
+    let gone_since = matches!(read.start, Some(read::Start::Since(time)) if record.may_have_lost_since(before_leaps(time)));
+    if first < oldest || (gone_since && first > end) {
+        return Err(not_held(oldest, end));
+    }
+    let (summary, last_read) = (&cx.state.summary, Position::new(first.life, first.seq - 1));
+    let generation = summary.generation_shown(record.life);
+    // The present generation has given out no position beyond the end, so a bare one is from an earlier generation.
+    let claimed = read.generation.or((last_read > end).then_some(0));
+    if claimed.is_some_and(|claimed| !summary.has_kept(&record, last_read, claimed)) {
+        let why = format!(
+            "a restore or a salvage may have undone messages before this position, so a read from it could skip newer ones; \
+             read the channel again from its start, or name generation {generation} if you have got the position since"
+        );
+        return Err(Error::new(Code::NotHeld, why));
+    }
+    let limit = page_limit(read.limit);
+    let at_hand = match read.start {
+        _ if first > end => Some(Vec::new()),
+        Some(read::Start::Since(_)) => None,
+        _ => answer_from_memory(&record, first.seq, limit, PAGE_BYTES as u32, cx),
+    };
+    if let Some(messages) = at_hand {
+        cx.answer(
+            reply_to.connection,
+            reply_to.number,
+            answer::Kind::Page(Page {
+                messages: reply_to.redaction.apply(messages),
+                end: Some(end),
+                generation,
+            }),
+        );
+        return Ok(());
+    }
+    let job = storage::Read {
+        may_end_early: read.may_end_early,
+        ..plan_read(slot, &record, first.seq, limit, since, cx)
+    };
+    if sheds_read(reply_to, &job, cx) {
+        return Err(too_late());
+    }
+    let reading = Reading::Messages {
+        reply_to,
+        topic: job.topic,
+        name: job.name.clone(),
+        first,
+        end,
+        gone_since,
+        asked: read,
+        generation,
+    };
+    start_read(reply_to.connection, ReadKind::Page, reading, job, cx);
+    Ok(())
+}
+
+fn begin_listing(
+    reply_to: ReplyTo,
+    topic: TopicId,
+    unread_by: Option<GroupId>,
+    list: wire::List,
+    cx: &mut LeaderContext,
+) {
+    let wire::List { prefix, after, limit, .. } = list.clone();
+    let listed = unread_by.filter(|&group| cx.state.summary.lists_unread(topic, group));
+    let mut unsaved = Records::default();
+    for (key, record) in cx.state.table.unsaved(listed.is_some()) {
+        if key.topic == topic
+            && key.name > &after[..]
+            && key.name.starts_with(&prefix)
+            && cx.state.summary.owns(key)
+        {
+            unsaved.push(key, &record);
+        }
+    }
+    let id = expect_read(
+        reply_to.connection,
+        ReadKind::Page,
+        Reading::Names {
+            reply_to,
+            topic,
+            unread_by,
+            list: Box::new(list),
+            unsaved,
+            began: listing_start(topic, cx),
+        },
+        false,
+        cx,
+    );
+    cx.local.jobs.push(Job::List(
+        id,
+        storage::List {
+            space: cx.state.space,
+            topic,
+            prefix,
+            after,
+            limit,
+            unread_by: listed,
+            so_far: Records::default(),
+        },
+    ));
+}
+
+/// Answers a `list` with what the index has given for it.
+pub fn answer_listing(reading: Reading, stored: &Records, holders: Holders, cx: &mut LeaderContext) {
+    let Reading::Names { reply_to, topic, unread_by, list, unsaved, began } = reading else {
+        unreachable!("only a listing gets records")
+    };
+    let all: BTreeMap<&[u8], &[u8]> =
+        stored.iter().chain(unsaved.iter()).map(|(key, record)| (key.name, record)).collect();
+    let (mut listing, mut bytes, limit) = (Listing::default(), 0, list.limit as usize);
+    // The first `limit` of them can't pass the end of what the index gave, unless that was all.
+    for (count, (&name, &record)) in (1..=limit).zip(&all) {
+        let (key, table) = (Key { topic, name }, &cx.state.table);
+        let slot = table.peek(key);
+        let copy = &*slot.map_or(record.into(), |slot| table.encoded(slot));
+        let mut record = cx.state.summary.record(topic, copy);
+        // Since a checkpoint the table may have dropped a newer record than this copy, which only seems to have expired.
+        let may_be_stale = slot.is_none() && began.saved_index != cx.state.saved_index();
+        if may_be_stale && record.as_ref().is_ok_and(|record| !record.is_in_use()) {
+            if began.eras != listing_start(topic, cx).eras {
+                // The connection may have closed while the disk was listing.
+                if cx.local.clients.all.contains_key(&reply_to.connection) {
+                    begin_listing(reply_to, topic, unread_by, *list, cx);
+                }
+                return;
+            }
+            record = cx.state.summary.record_at(topic, copy, began.time);
+        }
+        let record = record.ok().filter(|record| {
+            record.is_in_use()
+                && cx.state.summary.owns(key)
+                && unread_by.is_none_or(|wanted| record.unread_groups().any(|group| group == wanted))
+        });
+        let channel =
+            record.and_then(|record| describe_channel(reply_to.connection, key, &record, slot, holders, cx));
+        bytes += channel.as_ref().map_or(0, Message::encoded_len);
+        listing.channels.extend(channel);
+        if count == limit || bytes >= PAGE_BYTES {
+            listing.next = Bytes::copy_from_slice(name);
+            break;
+        }
+    }
+    let split_off =
+        cx.view.cluster.children_of(cx.shard).filter(|it| !cx.state.summary.covers(it.first_hash));
+    listing.children = split_off.map(|child| child.id).collect();
+    cx.answer(reply_to.connection, reply_to.number, answer::Kind::Listing(listing));
+}
