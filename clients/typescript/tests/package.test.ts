@@ -56,7 +56,12 @@ test("the READMEs' code compiles strictly against a packed copy, and prints what
   writeFileSync(join(project, "package.json"), '{ "type": "module" }');
   const packed = (await npm(client, "pack")).trim();
   await npm(project, "install", join(client, packed), "typescript@5", "@types/node@20");
-  const pages = ["docs/build/channels.md", `${CLIENT}/README.md`, "docs/build/turns.md"];
+  const pages = [
+    "docs/build/channels.md",
+    `${CLIENT}/README.md`,
+    "docs/build/turns.md",
+    "docs/build/turns-feed.md",
+  ];
   for (const [index, readme] of pages.entries()) {
     const blocks = [...readFileSync(join(ROOT, readme), "utf8").matchAll(/^```ts\n(.*?)^```/gms)];
     const code = blocks.map(([, block]) => block).join("\n");

@@ -195,6 +195,7 @@ impl Engine {
             {
                 if let HoldEvent::Message(message) = event {
                     deliveries.last = message.position;
+                    deliveries.times.insert(message.position.seq, message.time);
                 }
                 deliveries.lost = machine.lost(id).cloned();
             }

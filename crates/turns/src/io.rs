@@ -353,6 +353,8 @@ impl Drop for Member {
 #[derive(Default)]
 pub struct Deliveries {
     pub last: Position,
+    /// The time of each, by its `seq`.
+    pub times: BTreeMap<u64, u64>,
     pub lost: Option<Error>,
 }
 
@@ -376,6 +378,16 @@ impl Loan {
 
     pub fn is_lost(&self) -> bool {
         self.deliveries.with(|it| it.lost.is_some())
+    }
+
+    /// The time at which the broker has dated a record. It makes no call, since the record is being delivered anyway.
+    pub async fn time_of(&self, position: Position) -> Outcome<u64> {
+        self.deliveries
+            .until(|it| match it.times.get(&position.seq) {
+                Some(&time) => Some(Ok(time)),
+                None => it.lost.clone().map(|error| Err(Failure::Refused(error))),
+            })
+            .await
     }
 
     /// Waits for a record beyond `position`, and fails if the loan ends.

@@ -5,8 +5,9 @@
 //! | `transcript` | What a conversation's records add up to. It is a pure function of those records. |
 //! | `conversation` | Loading, watching, writing, listing and deleting conversations |
 //! | `server` | Answering turns: the pool, one loan's worker, and what a handler has written |
+//! | `feed` | Reporting finished turns, trims and deletions, and consuming those reports |
 //!
-//! The last two are `async` code, but there is no runtime and no IO. The [`Engine`] polls their tasks, and turns
+//! The last three are `async` code, but there is no runtime and no IO. The [`Engine`] polls their tasks, and turns
 //! their calls into calls of a client's `Machine`. A host keeps only its public API and runs the handlers.
 //! `docs/reference/turns-reference.md` describes the records, and `request.rs` what a host may ask.
 
@@ -14,6 +15,7 @@
 
 mod conversation;
 mod engine;
+mod feed;
 mod gaps;
 mod io;
 mod json;

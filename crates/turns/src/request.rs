@@ -10,6 +10,7 @@ use runnel_proto::Code;
 use serde::{Deserialize, Serialize};
 
 use crate::conversation::{index, removal, watch, writes};
+use crate::feed::{self, consumer};
 use crate::io::{Io, refused};
 use crate::json::encode;
 use crate::server::{self, draft, outputs};
@@ -48,6 +49,9 @@ enum Op {
     DeleteAll { folder: String },
     Unlist { conversation: String },
     CompactIndexes {},
+    Subscribe { group: String },
+    Consume(consumer::Consume),
+    DeleteReporting { conversation: String, force: bool },
     Serve(server::Serve),
     Metrics {},
     Sweep { quiet: u64 },
@@ -84,6 +88,8 @@ pub fn begin(
         // These go on for as long as there is work, as a listing of channels does, and end at the first step that fails.
         Op::Open(_)
         | Op::Watch(_)
+        | Op::Subscribe { .. }
+        | Op::Consume(_)
         | Op::Serve(_)
         | Op::Reindex { .. }
         | Op::DeleteAll { .. }
@@ -108,6 +114,11 @@ pub fn begin(
         Op::DeleteAll { folder } => task(removal::delete_all(topic, folder)),
         Op::Unlist { conversation } => task(async move { index::unlist(&topic, &conversation).await }),
         Op::CompactIndexes {} => task(index::compact_all(topic)),
+        Op::Subscribe { group } => task(feed::subscribe(topic, group)),
+        Op::Consume(request) => task(consumer::consume(topic, call, control, request)),
+        Op::DeleteReporting { conversation, force } => {
+            task(async move { feed::deletion::delete(&topic, &conversation, force).await })
+        }
         Op::Serve(settings) => task(server::serve(topic, call, control, settings)),
         Op::Metrics {} => task(ready(Ok(topic.with_metrics(|metrics| metrics.to_text(&topic.name))))),
         Op::Sweep { quiet } => task(async move { outputs::sweep(&topic, quiet).await }),

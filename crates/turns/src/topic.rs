@@ -141,6 +141,7 @@ impl Topic {
             };
             return Err(refused(Code::BadRequest, format!("the topic {} {harm}", topic.name)));
         }
+        crate::feed::check(&self, &cluster)?;
         for topic in topics {
             // Only what some group has not committed is safe from expiry.
             if topic.group(DEFAULT.as_bytes()).is_none() {

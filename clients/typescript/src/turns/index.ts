@@ -9,6 +9,7 @@ export {
   type TurnState,
   applyEvent,
 } from "./browser.js";
+export type { ConsumeOptions, Ended, FeedEvent, Removed, Sink } from "./feed.js";
 export { type FetchHandlerOptions, eventResponse, fetchHandler } from "./http.js";
 export { Busy, NotWaiting, Turns } from "./turns.js";
 export type {

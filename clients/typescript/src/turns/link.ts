@@ -37,11 +37,11 @@ export class Link {
   }
 
   /** Asks for each piece only once the last has been taken. */
-  async *watch(fields: object, signal?: AbortSignal): AsyncGenerator<Buffer, void> {
+  async *watch(fields: object, signal?: AbortSignal, op = "watch"): AsyncGenerator<Buffer, void> {
     if (signal?.aborted) return;
     const { engine } = this;
     let [call, hasEnded, take]: [number, boolean, (data?: Buffer) => void] = [0, false, ignore];
-    const ended = this.ask("watch", fields, (id) => {
+    const ended = this.ask(op, fields, (id) => {
       engine.watchers.set((call = id), (data) => take(Buffer.from(data)));
     });
     function end(): void {

@@ -14,6 +14,7 @@ import type { WaitOptions } from "../hold.js";
 import * as limits from "../limits.js";
 import { Attempt, type Handler } from "./attempt.js";
 import { type TurnEvent, type TurnPage, type TurnState, withParts } from "./browser.js";
+import { type ConsumeOptions, type Sink, consume } from "./feed.js";
 import { Link } from "./link.js";
 import { Shared } from "./shared.js";
 import { activeHeaders } from "./tracing.js";
@@ -260,6 +261,20 @@ export class Turns<Content = unknown> {
   /** Deletes every conversation in or below a folder, such as "ada/", and counts them. */
   async deleteAll(folder: string): Promise<number> {
     return this[LINK].ask("delete_all", { folder });
+  }
+
+  /**
+   * Turns on the feed of finished turns, which then keeps each event until this group has consumed it. It needs `admin`
+   * on `TOPIC.feed`, unless the group is there already.
+   */
+  async subscribe(group: string): Promise<void> {
+    await this[LINK].ask("subscribe", { group });
+  }
+
+  /** Passes a subscribed group's events to the sink, at least once each, until the signal is aborted. */
+  async consume(group: string, sink: Sink, options: ConsumeOptions = {}): Promise<void> {
+    limits.checkOptions(options, ["linger", "signal", "onError"]);
+    await consume(this[LINK], group, sink, { ...options, linger: millis("linger", options.linger ?? 1_000) });
   }
 
   /**

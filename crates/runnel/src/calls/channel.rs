@@ -117,7 +117,12 @@ pub async fn run(command: Command, connection: &Connection) -> Result<()> {
         Command::Purge(args) => purge::purge(client, args, connection).await,
         Command::Close(named) => close(client, named, connection).await,
         Command::Delete { named, force, end_leases } => {
-            let deletion = delete(client, &named, force, end_leases, connection);
+            let deletion = async {
+                if turns::delete_reporting(client, &named, force).await? {
+                    return Ok(());
+                }
+                delete(client, &named, force, end_leases, connection).await
+            };
             turns::delete_with_outputs(client, &named, connection, deletion).await?;
             connection.answer(format!("{} is deleted.", named.channel), json::done())
         }

@@ -52,7 +52,7 @@ pub enum Command {
     /// Drain, remove or vouch for a node
     #[command(arg_required_else_help = true)]
     Node(Connected<Nested<node::Command>>),
-    /// Answer turns with a handler in any language
+    /// Answer turns with a handler in any language, or consume the feed of finished ones
     #[command(arg_required_else_help = true)]
     Turns(Box<Connected<Nested<crate::turns::Command>>>),
 }

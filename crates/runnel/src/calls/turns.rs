@@ -55,6 +55,15 @@ pub async fn delete_with_outputs(
     Ok(())
 }
 
+/// Deletes a conversation whose topic has a feed, and reports that and its turns. Says whether it was such a one.
+pub async fn delete_reporting(client: &Client, named: &Named, force: bool) -> Result<bool> {
+    if outputs_topic(&*client.ready().await?, &named.topic).is_none() {
+        return Ok(false);
+    }
+    let request = serde_json::json!({ "conversation": named.channel, "force": force }).to_string();
+    Ok(client.turns(&named.topic, u64::MAX).ask("delete_reporting", &request).await? == "true")
+}
+
 /// Takes the names of conversations that have gone out of their folders' indexes. Says in which topics some may be
 /// left, and gives the time before which the others went.
 pub async fn compact_indexes(connection: &Connection) -> Result<(Vec<String>, u64)> {

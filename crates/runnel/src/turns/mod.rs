@@ -3,6 +3,7 @@
 //! This is a third host of `runnel-turns`, beside Python and TypeScript, so it decides no rule of turns.
 
 mod access;
+mod feed;
 mod fields;
 mod handler;
 mod lines;
@@ -43,7 +44,11 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 #[derive(Debug, clap::Subcommand)]
 pub enum Command {
     /// Serve the routes of turns, and have an HTTP endpoint in any language answer them
-    Serve(Serve),
+    Serve(Box<Serve>),
+    /// Turn on the feed of finished turns, and have it keep their events for a group
+    Subscribe(feed::Group),
+    /// Print a group's events of the feed as JSON Lines, or pass them to a command in batches
+    Consume(feed::Consume),
 }
 
 #[derive(Debug, clap::Args)]
@@ -107,7 +112,12 @@ fn parse_prefix(text: &str) -> Result<String> {
     Ok(text.trim_end_matches('/').into())
 }
 
-pub async fn run(Command::Serve(args): Command, connection: &Connection) -> Result<()> {
+pub async fn run(command: Command, connection: &Connection) -> Result<()> {
+    let args = match command {
+        Command::Serve(args) => args,
+        Command::Subscribe(group) => return feed::subscribe(group, connection).await,
+        Command::Consume(args) => return feed::consume(args, connection).await,
+    };
     crate::log::start(if connection.json { LogFormat::Json } else { LogFormat::Text })?;
     let serving = async |client: &runnel_client::Client| {
         serve(&args, client.turns(&args.topic, args.max_bytes.into()), connection).await

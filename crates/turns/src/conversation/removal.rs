@@ -10,6 +10,7 @@ use runnel_proto::{Code, Position};
 use super::index::{self, AT_ONCE, check_folder};
 use super::load::SHORT_PAGE_BYTES;
 use super::{Conversation, GONE, Want};
+use crate::feed::Feed;
 use crate::io::{outgoing, refused, unless};
 use crate::json::Object;
 use crate::topic::{Topic, check_conversation};
@@ -20,6 +21,13 @@ const ARCHIVED_ID_BYTES: usize = 12;
 
 pub(super) async fn delete_channel(topic: &Topic, channel: Channel) -> Outcome<()> {
     unless(&[Code::NoSuchChannel], topic.io.call(Operation::Delete { channel, force: true }).await).map(drop)
+}
+
+async fn delete_conversation(topic: &Topic, name: &str) -> Outcome<()> {
+    match Feed::of(topic).await? {
+        Some(feed) => feed.delete(name, true).await.map(drop),
+        None => delete_channel(topic, topic.channel(name)).await,
+    }
 }
 
 async fn delete_listed(topic: &Topic, topic_name: &str, channels: &[ChannelInfo]) -> Outcome<()> {
@@ -36,7 +44,7 @@ pub async fn delete(topic: Topic, name: String) -> Outcome<()> {
     // The outputs are listed first, so that those of a new conversation with this name are spared.
     let mut outputs = topic.io.channels(&topic.outputs, &format!("{name}/"), false).await?;
     outputs.retain(|output| Topic::parse_output(&output.name).is_some_and(|(owner, _)| owner == name));
-    delete_channel(&topic, topic.channel(&name)).await?;
+    delete_conversation(&topic, &name).await?;
     delete_listed(&topic, &topic.outputs, &outputs).await?;
     index::unlist(&topic, &name).await.map_err(|failure| Failure::Unknown(failure.error().clone()))
 }
@@ -51,7 +59,10 @@ pub async fn delete_all(topic: Topic, folder: String) -> Outcome<usize> {
     let channels = topic.io.channels(&topic.name, &folder, false).await?;
     let (indexes, conversations): (Vec<_>, Vec<_>) =
         channels.into_iter().partition(|channel| channel.name.ends_with(TURNS_INDEX.as_bytes()));
-    delete_listed(&topic, &topic.name, &conversations).await?;
+    for some in conversations.chunks(AT_ONCE) {
+        let names = Vec::from_iter(some.iter().map(|info| String::from_utf8_lossy(&info.name)));
+        try_join_all(Vec::from_iter(names.iter().map(|name| delete_conversation(&topic, name)))).await?;
+    }
     delete_listed(&topic, &topic.outputs, &outputs).await?;
     delete_listed(&topic, &topic.name, &indexes).await?;
     // A conversation that has begun meanwhile has just lost its entry.
@@ -120,6 +131,9 @@ impl Conversation {
             start.summary.title = self.given_title().await?;
         }
         start.behind = Some(self.transcript.position.seq);
+        if let Some(feed) = Feed::of(&self.topic).await? {
+            feed.report_trim(self, start.as_trim(0).oldest()).await?;
+        }
         let bytes = self.topic.max_record_bytes().await?;
         for record in start.split_queue(bytes) {
             start.note_queue_record(self.append_for_trim(record, 0).await?.seq);

@@ -8,11 +8,12 @@ use runnel_proto::Position;
 use runnel_proto::name::DEFAULT;
 use runnel_proto::wire::ChannelInfo;
 use serde::Deserialize;
+use xxhash_rust::xxh3::xxh3_128;
 
 use super::Conversation;
 use super::watch::HEARTBEAT;
 use crate::gaps::Gaps;
-use crate::json::Object;
+use crate::json::{Object, encode};
 use crate::transcript::{Moment, Part, Reason, Status, Turn};
 
 /// Names a turn's message for good. A restore gives its position to other messages, but in another generation.
@@ -76,6 +77,18 @@ impl Conversation {
             generation: self.generation,
             position: Position::new(self.transcript.position.life, turn.seq),
         }
+    }
+
+    /// Differs for each turn there ever is, and stays the same through takeovers and restores.
+    pub fn key_of(&self, turn: &Turn) -> String {
+        let life = self.transcript.position.life;
+        let identity = encode((&self.topic.name, &self.name, &turn.id, life, turn.seq, turn.created_at));
+        format!("{:032x}", xxh3_128(identity.as_bytes()))
+    }
+
+    /// The `seq` that the group `default` had committed at the latest inspect.
+    pub fn committed(&self) -> u64 {
+        self.standing.committed
     }
 
     pub fn is_all_committed(&self) -> bool {

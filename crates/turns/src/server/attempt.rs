@@ -10,7 +10,6 @@ use runnel_client_core::{Channel, Outcome};
 use runnel_proto::wire::append::Mode;
 use runnel_proto::wire::{Append, Form};
 use runnel_proto::{Code, Position};
-use xxhash_rust::xxh3::xxh3_128;
 
 use super::draft::{Draft, Ending, Step};
 use super::worker::Worker;
@@ -18,7 +17,7 @@ use super::{Server, suspects};
 use crate::conversation::{Conversation, Want};
 use crate::gaps::Since;
 use crate::io::{Event, outgoing, private, race, refused, unless};
-use crate::json::{Object, encode};
+use crate::json::Object;
 use crate::patience::Patience;
 use crate::transcript::Turn;
 use crate::watched::{Watched, lock};
@@ -131,7 +130,7 @@ impl Worker<'_> {
 
     /// What the host makes a handler's argument of.
     async fn describe(&self, turn: &Turn) -> Outcome<String> {
-        let Conversation { topic, name, transcript, .. } = &self.conversation;
+        let Conversation { topic, name, .. } = &self.conversation;
         let most = self.server.settings.history;
         let (want, longer) = (most.map_or(Want::All, Want::Ancestors), &mut None);
         let source = match self.conversation.has(want) {
@@ -143,13 +142,11 @@ impl Worker<'_> {
             ancestors.map(|(ancestor, _)| source.show(&ancestor.with_results())).collect();
         history.reverse();
         let failures = suspects::blamed(turn, self.failures());
-        let identity =
-            encode((&topic.name, name, &turn.id, transcript.position.life, turn.seq, turn.created_at));
         Ok((Object::default()
             .with("conversation", name)
             .with("headers", &turn.headers)
             .with("failures", failures))
-        .with("key", format!("{:032x}", xxh3_128(identity.as_bytes())))
+        .with("key", self.conversation.key_of(turn))
         .with("steps", &turn.steps)
         .with_raw("turn", &[&self.conversation.show(&turn.with_results())])
         .with_raw("history", &["[", &history.join(","), "]"])

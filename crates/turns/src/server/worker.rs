@@ -30,6 +30,7 @@ use super::suspects::Suspicion;
 use super::{Server, outputs};
 use crate::conversation::writes::MAX_RACES;
 use crate::conversation::{Conversation, Want, index, removal};
+use crate::feed::Feed;
 use crate::gaps::Since;
 use crate::io::{Event, Loan, outgoing, race, refused, unless};
 use crate::json::Object;
@@ -120,6 +121,10 @@ pub(super) struct Worker<'a> {
     pub next_seq: u64,
     /// Whether this worker has appended a `start` or an `end`, which has the answer of every earlier output.
     has_recorded_answer: bool,
+    /// Whether its own records get the broker's times, and not estimates. Every report of a turn must have the same.
+    is_exact: bool,
+    /// The `seq` of the last turn that this worker has reported to the feed.
+    reported: u64,
 }
 
 pub(super) async fn run(server: &Server, loan: Loan) {
@@ -139,6 +144,8 @@ pub(super) async fn run(server: &Server, loan: Loan) {
         suspicion: None,
         next_seq: 0,
         has_recorded_answer: false,
+        is_exact: false,
+        reported: 0,
     };
     let outcome = race(worker.work(), pulse.keep_beating()).await;
     worker.wind_up().await;
@@ -172,6 +179,7 @@ impl Worker<'_> {
             return self.loan.call(HoldOperation::Commit(last)).await.map(drop);
         }
         self.max_record_bytes = topic.max_record_bytes().await?;
+        self.is_exact = Feed::of(topic).await?.is_some();
         self.conversation.load(Want::Ancestors(self.server.settings.history.unwrap_or(0))).await?;
         if self.conversation.transcript.position.life != self.committed.life {
             return Err(refused(Code::LoanEnded, "the conversation has been deleted"));
@@ -397,7 +405,8 @@ impl Worker<'_> {
         if end > self.conversation.transcript.position.next() {
             return self.catch_up_patiently().await;
         }
-        let (position, time) = (Some(end), self.loan.io.time());
+        let time = if self.is_exact { self.loan.time_of(end).await? } else { self.loan.io.time() };
+        let position = Some(end);
         self.conversation.transcript.apply(&Message {
             position,
             time,
@@ -433,7 +442,22 @@ impl Worker<'_> {
         Ok(appended.end.unwrap_or_default())
     }
 
+    /// Comes before a checkpoint and a commit, after which no worker would see these turns again.
+    async fn report(&mut self) -> Outcome<()> {
+        let (topic, reread) = (&self.server.topic, &mut None);
+        if let Some(feed) = Feed::of(topic).await? {
+            let conversation = match self.is_exact {
+                true => &self.conversation,
+                // The feed has been turned on during this loan.
+                false => reread.insert(Conversation::loaded(topic, &self.loan.name, Want::Last(0)).await?),
+            };
+            self.reported = feed.report(conversation, self.loan.held.committed.seq, self.reported).await?;
+        }
+        Ok(())
+    }
+
     async fn checkpoint(&mut self) -> Outcome<()> {
+        self.report().await?;
         let transcript = &self.conversation.transcript;
         if transcript.position.seq.saturating_sub(transcript.summary.checkpoint_seq) >= CHECKPOINT_EVERY
             && let Some(record) = transcript.checkpoint().map(|checkpoint| checkpoint.to_record("checkpoint"))
@@ -451,6 +475,7 @@ impl Worker<'_> {
 
     /// Commits everything before the message of the oldest unfinished turn.
     async fn commit(&mut self) -> Outcome<()> {
+        self.report().await?;
         let transcript = &self.conversation.transcript;
         let seq = transcript.current().map_or(transcript.position.seq, |turn| turn.seq - 1);
         let position = Position::new(transcript.position.life, seq);

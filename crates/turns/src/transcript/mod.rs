@@ -50,6 +50,8 @@ pub struct Transcript {
     pub turns: BTreeMap<u64, Arc<Turn>>,
     /// The epoch of the running attempt's output, until that has been read to its end.
     pub output: Option<u64>,
+    /// For each turn that an operator has skipped, the `seq` of the record that says so.
+    pub skips: BTreeMap<u64, u64>,
     /// The records up to this one have not been read.
     omitted: u64,
     /// Whether no checkpoint has made up for those.
@@ -224,6 +226,7 @@ impl Transcript {
                 changed.extend(self.halt(seq, Status::Stopped, time));
             }
             "skip" => {
+                self.skips.insert(record.get("seq").unwrap_or(0), self.position.seq);
                 let seq = self.skipped(record)?;
                 changed.extend(self.halt(seq, Status::Failed, time));
             }

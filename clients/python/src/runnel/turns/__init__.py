@@ -5,19 +5,24 @@ are in `crates/turns`, which the TypeScript client runs too.
 """
 
 from ._attempt import Fail, Handler, Postpone, Turn
+from ._feed import Ended, FeedEvent, Removed, Sink
 from ._states import Event, History, Listed, Part, Status, TurnState
 from ._turns import Busy, NotWaiting, Turns, WhenBusy
 
 __all__ = [
     "Busy",
+    "Ended",
     "Event",
     "Fail",
+    "FeedEvent",
     "Handler",
     "History",
     "Listed",
     "NotWaiting",
     "Part",
     "Postpone",
+    "Removed",
+    "Sink",
     "Status",
     "Turn",
     "TurnState",

@@ -38,9 +38,9 @@ class Link:
             raise Refused(Code.BAD_REQUEST, f"what a turn stores must be a JSON value: {error}") from None
         return self.engine.call(self.engine.loop.create_future(), decode, None, _write_request, request)
 
-    async def watch(self, **fields: object) -> AsyncGenerator[bytes, None]:
+    async def watch(self, op: str = "watch", /, **fields: object) -> AsyncGenerator[bytes, None]:
         """Asks for each piece only once the last has been taken."""
-        engine, ended = self.engine, self.ask("watch", **fields)
+        engine, ended = self.engine, self.ask(op, **fields)
         call, pull = engine.last_call, records.pull(engine.last_call)
         pulled: asyncio.Future[bytes] = engine.loop.create_future()
 

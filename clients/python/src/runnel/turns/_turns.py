@@ -19,6 +19,7 @@ from .._client import Client
 from .._errors import Error, Refused
 from .._pool import loan_deadline
 from ..wire.codes import Code
+from . import _feed as feed
 from . import _tracing as tracing
 from ._attempt import Attempt, Handler
 from ._link import Link
@@ -214,6 +215,24 @@ class Turns:
     async def delete_all(self, folder: str) -> int:
         """Deletes every conversation in or below a folder, such as "ada/", and counts them."""
         return int(await self._link.ask("delete_all", folder=folder))
+
+    async def subscribe(self, group: str) -> None:
+        """Turns on the feed of finished turns, which then keeps each event until this group has consumed it.
+
+        It needs `admin` on `TOPIC.feed`, unless the group is there already.
+        """
+        await self._link.ask("subscribe", group=group)
+
+    async def consume(
+        self, group: str, sink: feed.Sink, *, linger: limits.Duration = 1.0, stop: asyncio.Event | None = None
+    ) -> None:
+        """Passes a subscribed group's events to the sink, at least once each, until `stop` is set.
+
+        Args:
+            sink: Stores a list of events, and may be async. They come again unless it returns.
+            linger: How long a batch's first event waits for others.
+        """
+        await feed.consume(self._link, group, sink, limits.millis(linger), stop or asyncio.Event())
 
     async def metrics(self) -> str:
         """This server's metrics for the topic, in Prometheus's format. See docs/operate/monitoring.md."""

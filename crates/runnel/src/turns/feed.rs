@@ -1,0 +1,104 @@
+//! `runnel turns subscribe` and `runnel turns consume`: the feed of finished turns, as JSON Lines.
+
+use std::ffi::OsString;
+use std::io::ErrorKind;
+use std::process::Stdio;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use runnel_client::{Client, TurnsLink};
+use serde_json::json;
+use serde_json::value::RawValue;
+use tokio::io::AsyncWriteExt;
+use tokio::signal::unix::{SignalKind, signal};
+
+use super::millis;
+use crate::calls::Connection;
+use crate::output::{self, note};
+use crate::units::parse_finite_duration;
+
+/// After a command has failed, its events come again this much later.
+const RETRY: Duration = Duration::from_secs(1);
+
+#[derive(Debug, clap::Args)]
+pub struct Group {
+    /// The feed's consumer group, such as billing
+    group: String,
+    /// The conversations' topic
+    #[arg(long, short, default_value = "turns")]
+    topic: String,
+}
+
+#[derive(Debug, clap::Args)]
+pub struct Consume {
+    #[command(flatten)]
+    group: Group,
+    /// How long a batch's first event waits for others
+    #[arg(long, value_name = "DURATION", default_value = "1s", value_parser = parse_finite_duration)]
+    linger: Duration,
+    /// Run this for each batch, with the events on its standard input. They come again until it exits with 0
+    /// [default: print them]
+    #[arg(last = true, value_name = "COMMAND")]
+    command: Vec<OsString>,
+}
+
+pub async fn subscribe(Group { group, topic }: Group, connection: &Connection) -> Result<()> {
+    let calls = async |client: &Client| {
+        client.turns(&topic, u64::MAX).ask("subscribe", &json!({ "group": group }).to_string()).await?;
+        connection
+            .answer(format!("The feed of {topic} keeps its events for {group}."), json!({ "outcome": "ok" }))
+    };
+    connection.with_client(calls).await
+}
+
+pub async fn consume(args: Consume, connection: &Connection) -> Result<()> {
+    let calls = async |client: &Client| {
+        let (mut interrupt, mut terminate) =
+            (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
+        let link = client.turns(&args.group.topic, u64::MAX);
+        tokio::select! {
+            ended = keep_consuming(&link, &args) => ended,
+            _ = interrupt.recv() => Ok(()),
+            _ = terminate.recv() => Ok(()),
+        }
+    };
+    connection.with_client(calls).await
+}
+
+async fn keep_consuming(link: &TurnsLink, args: &Consume) -> Result<()> {
+    let request = json!({ "group": args.group.group, "linger": millis(args.linger) });
+    let mut feed = link.begin("consume", &request);
+    loop {
+        let batch = feed.pull().await?;
+        let events: Vec<&RawValue> = serde_json::from_str(&batch)?;
+        let lines = String::from_iter(events.iter().flat_map(|event| [event.get(), "\n"]));
+        if !events.is_empty() && !store(lines, &args.command).await? {
+            drop(feed);
+            tokio::time::sleep(RETRY).await;
+            feed = link.begin("consume", &request);
+        }
+    }
+}
+
+/// Says whether the sink has taken the events.
+async fn store(lines: String, command: &[OsString]) -> Result<bool> {
+    let Some((program, arguments)) = command.split_first() else {
+        // On a thread of its own, so that Ctrl-C works while the reader is stuck.
+        tokio::task::spawn_blocking(move || output::write(lines.as_bytes())).await??;
+        return Ok(true);
+    };
+    let mut child = (tokio::process::Command::new(program).args(arguments).stdin(Stdio::piped()).spawn())
+        .with_context(|| format!("can't run {}", program.display()))?;
+    let written = child.stdin.take().context("the command has no input")?.write_all(lines.as_bytes()).await;
+    let status = child.wait().await?;
+    let has_read_all = match written {
+        Err(error) if error.kind() == ErrorKind::BrokenPipe => false,
+        written => written.map(|()| true)?,
+    };
+    if !status.success() {
+        note!("{} has failed with {status}, so its events will come again", program.display());
+    } else if !has_read_all {
+        note!("{} has not read all its events, so they will come again", program.display());
+    }
+    Ok(status.success() && has_read_all)
+}
