@@ -52,3 +52,17 @@ An idle node now saves its clock every 5 s and not every 60, which is one small 
 **What remains is the rule itself.** Take two runs with the same disks: in one the machines were off for a day, and in the other for a second, and their clocks came back a day fast.
 Every reading after the boot is the same in both, so the cluster acts alike in both. It must not expire anything in the second, so it is a day late in the first.
 The gap also takes in the time from the boot until the shard has a leader, and a whole boot in which it had none. Those make things late, never early.
+
+## What was seen
+
+| Taken away | Result |
+|---|---|
+| The restore's gap | Under clocks 400 days fast, a read channel was gone. |
+| The turn's allowance for gaps | Five of six replies were refused, after boots that were 5 minutes and 40 days fast. |
+| The kept date | The folders of formats 2, 5, 6 and 7 showed an `active_at` that was hours late. `stored.rs` now requires the recorded date itself. |
+| The saved time, or only its interval of 5 s | Each by itself let streams outlive their `ttl` and the gap by over 10 s. |
+
+Two seeds that stand for open bugs, 2000003620022 and 6000003620040, take another course now, so their tests no longer fail as expected. Neither bug is fixed.
+The second fails again with saves every 60 s, and the first does not. Both need a script in place of a seed.
+
+Of the three looser tests in 3690, the decision to follow a peer has moved into `Clock`, where its unit test covers it, and `record_doubt` counts all members.

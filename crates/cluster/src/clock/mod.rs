@@ -35,7 +35,7 @@ pub use walls::Walls;
 
 use reading::{Interval, JUMP, Micros, NEAR, drift_micros, micros, offset, span_micros, time};
 
-use crate::peer::Trust;
+use crate::peer::{Heartbeat, Trust};
 
 /// A step of this size is a leap, unless the monotonic clock can have drifted as far.
 const SMALLEST_LEAP: Micros = 2 * NEAR;
@@ -524,17 +524,27 @@ impl Clock {
     }
 
     /// Whether bounds that end at `latest` have yet to follow the cluster's last leap.
-    pub fn is_before_leap(&self, latest: LogTime) -> bool {
+    fn is_before_leap(&self, latest: LogTime) -> bool {
         latest != 0 && latest.saturating_add(NEAR as u64 / 1_000) < self.leapt_to
     }
 
-    /// Follows that leap, by taking the bounds that a peer had at some moment between `since` and now.
-    pub fn follow_peer(&mut self, earliest: LogTime, latest: LogTime, since: Instant) {
+    /// Whether a peer has yet to follow that leap, which this node has. It then judges its clock by the old time.
+    pub fn is_peer_outdated(&self, heartbeat: &Heartbeat, now: Instant) -> bool {
+        self.is_set && !self.is_before_leap(self.latest(now)) && self.is_before_leap(heartbeat.latest)
+    }
+
+    /// Follows that leap, if only the peer has, by taking the bounds that it had between `since` and now. Says whether it did.
+    pub fn follow_peer(&mut self, heartbeat: &Heartbeat, since: Instant, now: Instant) -> bool {
+        let Heartbeat { earliest, latest, is_clock_set, .. } = *heartbeat;
+        if !self.is_before_leap(self.latest(now)) || !is_clock_set || earliest < self.leapt_to {
+            return false;
+        }
         let before = self.bounds;
         self.reckoning = Interval::between(earliest, latest, micros(since), self.own.at);
         self.set_bounds(self.reckoning);
         self.own.trust = Trust::Wrong;
         self.note_step(before);
+        true
     }
 
     /// Like [`Clock::start_from`], for bounds that may be very wide. They are taken only if there are no others.

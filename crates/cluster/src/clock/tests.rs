@@ -413,9 +413,17 @@ fn a_node_follows_a_peer_that_has_already_followed_a_leap_and_ignores_one_that_h
     let mut node = Node::new(100);
     node.run(TEN_MINUTES + 1_000, HOUR, &[(0, Trust::Right); 2]);
     let (behind, leapt) = (DAY + node.elapsed, DAY + node.elapsed + HOUR as u64);
-    assert!(node.clock.hear_records(0, leapt));
-    assert!(node.clock.is_before_leap(behind) && !node.clock.is_before_leap(leapt));
-    node.clock.follow_peer(leapt, leapt, node.now());
+    let peer =
+        |time, is_clock_set| Heartbeat { earliest: time, latest: time, is_clock_set, ..Heartbeat::default() };
+    let (clock, now) = (&mut node.clock, Instant::from_micros(node.elapsed * 1_000));
+    assert!(!clock.follow_peer(&peer(leapt, true), now, now), "no leap has been recorded");
+    assert!(clock.hear_records(0, leapt));
+    assert!(!clock.is_peer_outdated(&peer(behind, true), now), "the node has not followed either");
+    assert!(!clock.follow_peer(&peer(behind, true), now, now));
+    assert!(!clock.follow_peer(&peer(leapt, false), now, now), "the peer's bounds are not checked");
+    assert!(clock.follow_peer(&peer(leapt, true), now, now));
+    assert!(!clock.follow_peer(&peer(leapt + 1_000, true), now, now), "it has followed already");
+    assert_eq!([behind, leapt].map(|time| clock.is_peer_outdated(&peer(time, true), now)), [true, false]);
     node.run(STEP, HOUR, &[(HOUR, Trust::Right)]);
     assert_eq!(node.errors(), (HOUR, HOUR));
 }

@@ -109,9 +109,7 @@ impl Node {
         if clock.hear_records(heartbeat.powered_on_at, heartbeat.leapt_to) {
             self.timekeeping.saved_at = None;
         }
-        let has_followed = !clock.is_before_leap(clock.latest(now));
-        // A peer that has yet to follow the cluster's last leap judges its clock by the old time.
-        let is_outdated = has_followed && clock.is_set() && clock.is_before_leap(heartbeat.latest);
+        let is_outdated = clock.is_peer_outdated(heartbeat, now);
         let trust = if is_outdated { Trust::Wrong } else { heartbeat.trust() };
         let is_quarantined = trust == Trust::Quarantined;
         if heartbeat.earliest != 0 && !is_outdated {
@@ -124,8 +122,7 @@ impl Node {
         // A heartbeat that has waited out a pause or a cut measures a round trip too, but one that is far too long.
         let link_delay = round_trips.map(|extremes| extremes.shortest).filter(|&delay| delay < STALE);
         let is_timely = now < since + STALE.min(TIMELY + link_delay.unwrap_or_default());
-        if !has_followed && is_timely && heartbeat.is_clock_set && heartbeat.earliest >= clock.leapt_to {
-            clock.follow_peer(heartbeat.earliest, heartbeat.latest, since);
+        if is_timely && clock.follow_peer(heartbeat, since, now) {
             self.view.peers.all.values_mut().for_each(|peer| peer.wall = None);
         }
         // A late reading is only blurred. It can keep narrow bounds checked, but could not bring wide ones together.
