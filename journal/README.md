@@ -207,6 +207,8 @@ When you add an entry, add one line for it to the list where it belongs.
 - [3640](3640-a-graph-s-state-between-threads.md) A LangGraph thread begins with a copy of the last answer's checkpoint.
 - [3720](3720-a-graph-behind-any-wrapper.md) A graph is found behind any wrapper, its subgraphs keep their memories, and a node that runs again is heard once.
 - [3721](3721-an-ag-ui-run-and-a-back-off.md) An AG-UI run ends with an error when its conversation backs off for over a minute.
+- [3722](3722-a-graph-in-another-process.md) A graph in another process is heard once and keeps its images, and is refused where its state can't be checked.
+- [3723](3723-a-reply-goes-to-one-interrupt.md) A takeover gave a graph's next interrupt the last one's reply, so replies are now addressed.
 - [3502](3502-adapters-that-refuse-to-guess.md) A run needs a name, a page's state is stored, and the Claude store names a session that it cannot list.
 - [1941](1941-turns-in-any-language.md) A command hosts turns for a handler that speaks lines of JSON over HTTP.
 - [1942](1942-watching-turns.md) Metrics and traces of turns, and how a backlog is found beside suspended channels.

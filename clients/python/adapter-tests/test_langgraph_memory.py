@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import asyncio
 import json
 from collections.abc import AsyncIterator
 from typing import Annotated, Any
@@ -9,7 +10,7 @@ from typing import Annotated, Any
 import pytest
 from ag_ui import core
 from ag_ui_langgraph import LangGraphAgent
-from conftest import answering, latest
+from conftest import answering, latest, until
 from langchain.agents import create_agent
 from langchain_core.callbacks import adispatch_custom_event
 from langchain_core.messages import AIMessage, RemoveMessage, ToolMessage
@@ -304,3 +305,56 @@ async def test_a_result_that_a_wrapper_has_changed_stays_so(turns: Turns) -> Non
         await ask(turns, "look")
         await ask(turns, "And?")
     assert model.prompts[-1][2] == "redacted"
+
+
+@pytest.mark.parametrize("runs_both", [False, True])
+async def test_each_of_a_wrapper_s_graphs_keeps_its_state(turns: Turns, runs_both: bool) -> None:
+    async def agent(input: core.RunAgentInput) -> AsyncIterator[core.BaseEvent]:
+        for name in "ab" if runs_both else str(input.messages[-1].content)[0]:
+            async for event in LangGraphAgent(name=name, graph=graphs[name]).run(input):
+                if isinstance(event, core.MessagesSnapshotEvent):
+                    said[name] = str(event.messages[-1].content).rpartition(" ")[0]
+                yield event
+
+    private = {"input_schema": MessagesState, "output_schema": MessagesState}
+    graphs, said = {name: till(**private).compile(InMemorySaver()) for name in "ab"}, dict[str, str]()
+    async with answering(turns, lambda turn: ag_ui.run(agent, turn, name="shop")):
+        for content in ("a1", "b1", "a2", "b2"):
+            await ask(turns, content)
+    assert said == (dict.fromkeys("ab", "a1 b1 a2 b2") if runs_both else {"a": "a1 a2", "b": "b1 b2"})
+
+
+async def test_conversations_and_runs_outside_turns_share_a_graph(turns: Turns) -> None:
+    async def converse(name: str) -> None:
+        for item in "xyz":
+            turn = await latest(turns, name, id=await turns.send(name, name + item), status="completed")
+        assert turn["text"] == f"{name}x {name}y {name}z 2031/5"
+
+    async def outside() -> None:
+        for item in "xyz":
+            messages: Any = [core.UserMessage(id=item, content=item)]
+            input = core.RunAgentInput(thread_id="own", run_id=item, messages=messages)
+            async for _ in LangGraphAgent(name="shop", graph=graph).run(input):
+                pass
+
+    graph = chain(till().compile(True)).compile(InMemorySaver())
+    async with answering(turns, handler_of(graph)):
+        await asyncio.gather(outside(), *map(converse, "abcdef"))
+    assert (
+        graph.get_state({"configurable": {"thread_id": "own"}}).values["messages"][-1].text == "x y z 2031/5"
+    )
+
+
+async def test_a_takeover_of_a_resume_keeps_the_state_and_says_things_once(turns: Turns) -> None:
+    async def finish(state: MessagesState) -> Any:
+        return {"messages": [await model.ainvoke("end")]}
+
+    model = Model(prompts=[], hangs=True)
+    graph = chain(till().compile(True), finish).compile(InMemorySaver())
+    async with answering(turns, handler_of(graph)):
+        await turns.reply("c", (await ask(turns, "gold", "waiting"))["id"], True)
+        await until(lambda: model.prompts)
+    model.hangs = False
+    async with answering(turns, handler_of(graph)):
+        assert (await latest(turns, status="completed"))["text"] == "gold 2031/1\n\nre end"
+        assert (await ask(turns, "pen"))["text"] == "gold pen 2031/4\n\nre end"

@@ -24,6 +24,9 @@ from . import _content, _parts
 from ._ag_ui_reader import MESSAGE, Reader, for_answer
 from ._ag_ui_state import Audience, Json, State
 from ._langgraph import GraphRun
+from ._langgraph_remote import is_graph_state
+from ._langgraph_remote_media import with_media_after_results
+from ._langgraph_replies import at_most_once
 from ._runs import Run
 
 Agent = Callable[[RunAgentInput], AsyncIterator[BaseEvent]]
@@ -75,12 +78,14 @@ class _Thread:
         self._agent, self._turn, self._messages = agent, turn, own.messages
         self._name, self._audience = name, audience
         self._id = ""
+        # The steps of the runs so far, and their parts.
+        self._steps: list[str] = []
         self._parts: list[Part] = []
         self._has_earlier_media = True
         kept = (part for each in turn.history for part in each["parts"] if part["type"] == _parts.STATE)
         # Earlier releases have stored no state, and the conversation was their thread.
-        first = {"checkpoint": {"thread_id": turn.conversation}} if turn.history else {}
-        last: Json = [first, *(part for part in kept if part.get("name") == name)][-1]
+        first = {"checkpoint": {"thread_id": turn.conversation}, "result": _graph_state_in(turn)}
+        last: Json = [first if turn.history else {}, *(part for part in kept if part.get("name") == name)][-1]
         self._state: Any = last.get("result")
         self._checkpoint = last.get("checkpoint")
         self.resume: list[Json] = []
@@ -99,11 +104,12 @@ class _Thread:
         stored = turn.steps[step]
         self._id, self._has_earlier_media = stored.get("thread", turn.conversation), stored.get("media", True)
         self._state = turn.steps[stored["state"]] if stored.get("state") else None
+        self._steps.append(step)
         self._parts += _stored_parts(turn, step)
         if had_state or self._state is not None or "checkpoint" in stored:
             kept = {"type": _parts.STATE, "name": self._name, "result": self._state}
             if "checkpoint" in stored:
-                kept["checkpoint"] = stored["checkpoint"]
+                self._checkpoint = kept["checkpoint"] = stored["checkpoint"]
             for part in self._messages.add(kept):
                 yield part
 
@@ -118,16 +124,23 @@ class _Thread:
 
     async def _ask(self, step: str) -> AsyncGenerator[Part, None]:
         turn, has_given_failed_parts = self._turn, False
+        places = {it for step in self._steps for it in turn.steps[step].get("may_repeat", {}).values()}
+        repeated: set[str] = set()
         while True:
             request, state = self._request(step), State(self._state, self._audience)
-            graph = GraphRun(None if self._id else self._checkpoint)
+            graph = GraphRun(self._checkpoint, resumes=bool(self._id))
             reader = Reader(turn, request, self._parts, state, self._messages, graph.unfinished)
             events = graph.events(self._agent, request)
+            if self._steps and turn.steps[self._steps[-1]].get("is_remote_graph"):
+                events = at_most_once(turn, step, events)
             try:
                 if self._may_differ_from_pages():
                     for part in reader.take(StateSnapshotEvent(snapshot=self._state)):
                         yield part
                 async for event in events:
+                    if (begun := places & graph.remote_tasks.begun) != repeated:
+                        repeated = begun
+                        self._parts[:] = [it for run in self._steps for it in _stored_parts(turn, run, begun)]
                     for part in reader.take(event):
                         yield part
                 break
@@ -151,11 +164,12 @@ class _Thread:
             "thread": request["threadId"],
             "media": self._has_earlier_media,
             **await graph.end(),
+            **({"repeated": sorted(repeated)} if repeated else {}),
         }
         if (kept := state.to_keep) is not None:
             stored["state"] = await _store_ahead(turn, f"{step}-state", kept)
         await _store_run(turn, step, reader.parts, stored)
-        if turn._attempt and (has_given_failed_parts or reader.has_given_wrong_parts()):
+        if turn._attempt and (has_given_failed_parts or repeated or reader.has_given_wrong_parts()):
             raise Restart
 
     def _may_differ_from_pages(self) -> bool:
@@ -179,15 +193,25 @@ class _Thread:
 
     def _request(self, step: str) -> Json:
         turn = self._turn
+        messages = self._history() + _messages_of(turn.id, turn.content, self._parts)
         return {
             "threadId": self._id or str(uuid.uuid4()),
             "runId": turn.key(step),
             "state": self._state,
-            "messages": self._history() + _messages_of(turn.id, turn.content, self._parts),
+            "messages": with_media_after_results(messages),
             "tools": [],
             "context": [],
             "resume": self.resume or None,
         }
+
+
+def _graph_state_in(turn: Turn) -> Any:
+    """Earlier releases have stored a graph's snapshots whole. One in another process has nothing else."""
+    for part in (part for each in reversed(turn.history) for part in reversed(each["parts"])):
+        match part:
+            case {"type": "ag_ui", "event": {"type": "STATE_SNAPSHOT", "snapshot": state}}:
+                return State(state, Audience((), False)).to_keep if is_graph_state(state) else None
+    return None
 
 
 async def _store_ahead(turn: Turn, prefix: str, value: Any) -> str:
@@ -208,13 +232,22 @@ async def _store_run(turn: Turn, name: str, parts: list[Part], stored: dict[str,
     await turn.step(name, lambda: stored)
 
 
-def _stored_parts(turn: Turn, name: str) -> list[Part]:
-    """Once the run can be resumed, it lacks the messages that the agent will then write again."""
+def _stored_parts(turn: Turn, name: str, repeated: Collection[str] = ()) -> list[Part]:
+    """Once the run can be resumed, it lacks the messages that the agent will then write again.
+
+    It also lacks those whose tasks have been `repeated`, by the run in progress or by a stored one.
+    """
     stored = turn.steps[name]
     pieces = (turn.steps[piece] for piece in stored.get("pieces", []))
     parts: list[Part] = stored["parts"] if "parts" in stored else json.loads("".join(pieces))
     waits = _waits_after(turn, name)
     repeats = stored.get("repeats", []) if waits and all(it in turn.replies for it in waits) else []
+    if places := stored.get("may_repeat"):
+        prefix, _, number = name.rpartition("-")
+        names = (f"{prefix}-{it}" for it in itertools.count(int(number) + 1))
+        later = (turn.steps[it] for it in itertools.takewhile(turn.steps.__contains__, names))
+        repeated = {*repeated, *(place for run in later for place in run.get("repeated", ()))}
+        repeats = [*repeats, *(id for id, place in places.items() if place in repeated)]
     made = {part["id"] for part in parts if part["type"] == "tool_result"}
     return [part for part in parts if part.get(MESSAGE) not in repeats or part.get("id") in made]
 

@@ -25,8 +25,12 @@ from ag_ui.core import (
     ToolCallResultEvent,
 )
 
+from ..turns._attempt import log
 from ._ag_ui_state import Json
 from ._langgraph_remote import RemoteGraph
+from ._langgraph_remote_media import RemoteResults
+from ._langgraph_remote_tasks import RemoteTasks, message_begun_by
+from ._langgraph_replies import addressing
 from ._langgraph_threads import Ending, Thread
 
 # The runs in progress, by their threads' ids and by their own, since a wrapper may change either.
@@ -36,9 +40,13 @@ _runs: dict[str, GraphRun] = {}
 class GraphRun:
     """One run of any agent. It changes nothing unless that has a `LangGraphAgent` make the run."""
 
-    def __init__(self, earlier: Json | None) -> None:
-        """`earlier` names the checkpoints to begin from. A run that resumes has none."""
-        self._earlier = earlier
+    def __init__(self, earlier: Json | None, resumes: bool) -> None:
+        """`earlier` is the last run's `checkpoint`, which this one begins from unless it `resumes`."""
+        self._earlier, self._resumes = earlier or {}, resumes
+        # A wrapper may choose among graphs, or run several. These are by their agents' names, latest last.
+        self._threads: dict[str, Thread] = {}
+        self._remote: RemoteGraph | None = None
+        self.remote_tasks = RemoteTasks()
         self._thread: Thread | None = None
         # The state that the agent was given, and whether the thread has begun with the whole of that.
         self._state: Json = {}
@@ -46,6 +54,7 @@ class GraphRun:
         self._earlier_messages: set[str] = set()
         # The path of the task that has streamed each message, by the message's id.
         self._tasks: dict[str, str] = {}
+        self._latest_task = ""
         # The content of each tool's result, by the call's id.
         self._results: dict[str, Any] = {}
         # The ids of the messages whose nodes wait at an interrupt. The graph's state does not have them yet.
@@ -59,11 +68,17 @@ class GraphRun:
         self._state = request["state"] if isinstance(request["state"], dict) else {}
         self._earlier_messages = {it["id"] for it in request["messages"]}
         _runs.update(dict.fromkeys(ids := (input.thread_id, input.run_id), self))
-        events, remote = None, RemoteGraph(request["threadId"], self._state)
+        self._remote = remote = RemoteGraph(request, self._state, self._earlier)
+        events, results = None, RemoteResults()
         try:
             async for event in (events := agent(input)):
                 if self._thread is None:
                     remote.check(event)
+                    results.mend(event)
+                    self.remote_tasks.take(event)
+                    if isinstance(event, MessagesSnapshotEvent):
+                        self.unfinished.clear()
+                        self.unfinished.update(self.remote_tasks.unfinished())
                 yield await self._mended(event) if self._thread else event
         finally:
             for id in ids:
@@ -75,24 +90,44 @@ class GraphRun:
     async def end(self) -> Json:
         """Gives the `checkpoint` for the next answer, and the ids of the messages that a resume `repeats`."""
         if self._thread is None:
-            return {}
-        checkpoint, ending = await self._thread.end()
-        repeats = self._repeats(ending) if ending else []
+            checkpoint = self._remote and self._remote.checkpoint
+            return self.remote_tasks.end() | ({"checkpoint": checkpoint} if checkpoint else {})
+        latest, repeats = {it["agent"]: it for it in self._checkpoints()[::-1] if "agent" in it}, []
+        for name, thread in self._threads.items():
+            own, ending = await thread.end()
+            latest.pop(name, None)
+            latest[name] = own | {"agent": name}
+            repeats += self._repeats(ending) if ending else []
+        checkpoint, *others = reversed(latest.values())
+        checkpoint |= {"others": others} if others else {}
         return {"checkpoint": checkpoint} | ({"repeats": repeats} if repeats else {})
+
+    def _checkpoints(self) -> list[Json]:
+        """The last of each graph that has run on this branch, latest first."""
+        last = {key: value for key, value in self._earlier.items() if key != "others"}
+        return [last, *self._earlier.get("others", [])] if last else []
 
     def _repeats(self, ending: Ending) -> list[str]:
         return [id for id, task in self._tasks.items() if ending.will_repeat(task)]
 
     async def prepare(self, original: Any, agent: Any, input: RunAgentInput, state: Any, config: Json) -> Any:
-        self._thread = Thread(agent.graph, config)
+        self._threads.pop(agent.name, None)
+        self._thread = self._threads[agent.name] = thread = Thread(agent.graph, config)
         input = input.model_copy(update={"messages": [*map(_for_langchain, input.messages)]})
         # A wrapper may have chosen a thread of its own, which has its state already.
-        if self._earlier and state.created_at is None:
+        if not self._resumes and state.created_at is None:
             history = utils.agui_messages_to_langchain(input.messages[:-1])
-            if await self._thread.begin_from(self._earlier, history):
-                self._is_copy, state = True, await agent.graph.aget_state(config)
-                given = (input.state or {}).items()
-                input.state = {key: value for key, value in given if (key, value) not in self._state.items()}
+            for checkpoint in self._checkpoints():
+                if await thread.begin_from(checkpoint, history):
+                    self._is_copy, state = True, await agent.graph.aget_state(config)
+                    given = (input.state or {}).items()
+                    input.state = {key: it for key, it in given if (key, it) not in self._state.items()}
+                    break
+                if "checkpoint_id" in checkpoint and checkpoint.get("agent", agent.name) == agent.name:
+                    log.warning("LangGraph has lost the checkpoint %s, and its private state", checkpoint)
+        own = next((it for it in self._checkpoints() if it.get("agent") == agent.name), {})
+        if self._resumes and (state.interrupts or "interrupts" in own):
+            agent = addressing(agent, await thread.unanswered(own))
         prepared = await original(agent, input, state, config)
         if prepared["stream"] is not None:
             prepared["stream"] = self._observed(prepared["stream"])
@@ -101,12 +136,10 @@ class GraphRun:
     async def _observed(self, stream: AsyncGenerator[Json, None]) -> AsyncGenerator[Json, None]:
         async with contextlib.aclosing(stream):
             async for event in stream:
-                task = event.get("metadata", {}).get("langgraph_checkpoint_ns", "")
+                self._latest_task = task = event.get("metadata", {}).get("langgraph_checkpoint_ns", "")
                 match event:
                     case {"event": "on_chat_model_stream", "data": {"chunk": chunk}}:
                         self._tasks[getattr(chunk, "id", "")] = task
-                    case {"name": "manually_emit_message", "data": {"message_id": str(id)}}:
-                        self._tasks[id] = task
                     case {"event": "on_tool_end", "data": {"output": output}}:
                         update = getattr(output, "update", None)
                         found = update.get("messages") if isinstance(update, dict) else output
@@ -117,7 +150,9 @@ class GraphRun:
 
     async def _mended(self, event: BaseEvent) -> BaseEvent:
         """A result that a wrapper has changed stays as it is."""
-        if isinstance(event, StateSnapshotEvent) and self._is_copy:
+        if id := message_begun_by(event):
+            self._tasks.setdefault(id, self._latest_task)
+        elif isinstance(event, StateSnapshotEvent) and self._is_copy:
             # Before the run's end, a snapshot has only what the input and the nodes have given.
             event.snapshot = self._state | event.snapshot
         elif isinstance(event, ToolCallResultEvent):

@@ -13,16 +13,14 @@ from collections.abc import Sequence
 from dataclasses import dataclass, field
 from typing import Any
 
-from ..turns._attempt import log
-
 Json = dict[str, Any]
 
 MESSAGES = "messages"
 # The channels that start nodes. A copy has none, so a stopped run does not go on.
 _TRIGGERS = ("branch:", "join:", "__start__", "__pregel_tasks")
-_INTERRUPT = "__interrupt__"
+_INTERRUPT, _RESUME = "__interrupt__", "__resume__"
 # A task that has written nothing but these will run again from its beginning.
-_NO_OUTPUT = {_INTERRUPT, "__resume__", "__error__"}
+_NO_OUTPUT = {_INTERRUPT, _RESUME, "__error__"}
 
 
 @dataclass
@@ -33,6 +31,8 @@ class Ending:
     subgraphs: dict[str, str] = field(default_factory=dict)
     # Whether each task has finished, by its id.
     tasks: dict[str, bool] = field(default_factory=dict)
+    # How many replies the tasks have taken.
+    replies: int = 0
 
     def will_repeat(self, task_path: str) -> bool:
         """Takes a `langgraph_checkpoint_ns`. A task without checkpoints repeats with the one around it."""
@@ -65,15 +65,23 @@ class Thread:
             return checkpoint, None
         # A resume that is stopped will have left later ones. Any other thread stays as it is now.
         ending = await self.ending()
-        return checkpoint | {"subgraphs": ending.subgraphs}, ending
+        asked = {"interrupts": [it.id for it in state.interrupts], "replies": ending.replies}
+        return checkpoint | {"subgraphs": ending.subgraphs} | asked, ending
+
+    async def unanswered(self, checkpoint: Json) -> set[str]:
+        """Which interrupts of `end`'s checkpoint are to be given their replies. A resume may have begun."""
+        waiting = {it.id for it in (await self._graph.aget_state(self._at())).interrupts}
+        if "interrupts" not in checkpoint:
+            return waiting
+        # A task that is cut short keeps its reply, and still shows its interrupt.
+        has_moved_on = (await self.ending()).replies > checkpoint["replies"]
+        return set() if has_moved_on else waiting.intersection(checkpoint["interrupts"])
 
     async def begin_from(self, checkpoint: Json, history: Sequence[Any]) -> bool:
         """Fills this empty thread, unless the checkpoint is gone. The graph is to be given `history`."""
         source = Thread(self._graph, self._at(thread_id=checkpoint["thread_id"]))
         at = source._at(**{key: checkpoint[key] for key in checkpoint.keys() & {"checkpoint_id"}})
         if (saved := await self._saver.aget_tuple(at)) is None:
-            if "checkpoint_id" in checkpoint:
-                log.warning("LangGraph has lost the checkpoint %s, and the graph's private state", checkpoint)
             return False
         subgraphs = (
             checkpoint["subgraphs"] if "subgraphs" in checkpoint else (await source.ending()).subgraphs
@@ -98,6 +106,8 @@ class Thread:
             finished = {task for task, channel, _ in writes if channel not in _NO_OUTPUT}
             waiting = {task for task, channel, _ in writes if channel == _INTERRUPT} - finished
             ending.tasks |= dict.fromkeys(finished, True) | dict.fromkeys(waiting, False)
+            taken = (it for _, channel, it in writes if channel == _RESUME and isinstance(it, list))
+            ending.replies += sum(map(len, taken))
             # Any other subgraph has its task's id in its namespace.
             if (namespace := saved.config["configurable"]["checkpoint_ns"]) and ":" not in namespace:
                 entry = saved.checkpoint["id"], saved.metadata.get("source") == "input", bool(waiting)
