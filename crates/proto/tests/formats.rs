@@ -61,8 +61,9 @@ fn format_items(source: &str, is_proto: bool) -> Vec<(String, String)> {
     let lines: Vec<&str> = lines.filter(|line| !line.is_empty()).collect();
     let (mut items, mut enums, mut constants) = (Vec::new(), Vec::new(), Vec::new());
     for (at, line) in lines.iter().enumerate() {
+        let line = line.strip_prefix("pub(").and_then(|it| it.split_once(')')).map_or(*line, |it| it.1);
         let mut words = line.split(|letter: char| !letter.is_alphanumeric() && letter != '_');
-        let keyword = words.find(|word| !["", "pub", "crate", "super"].contains(word)).unwrap_or_default();
+        let keyword = words.find(|word| !["", "pub"].contains(word)).unwrap_or_default();
         let named = || (words.clone().next().unwrap_or_default().to_owned(), item(&lines[at..]));
         match keyword {
             "message" | "enum" if is_proto => items.push(named()),

@@ -15,7 +15,7 @@ use super::leading::{Leading, Parts};
 use super::pools::stragglers::Job;
 use super::upkeep::topics::report_topics;
 use crate::context::Context;
-use crate::state::{Applied, Observer, Outcome, Prepared, SlotId, State, Subject};
+use crate::state::{Amendment, Applied, Observer, Outcome, Prepared, SlotId, State, Subject};
 
 /// Watches a replica apply its entries. On a follower it does nothing.
 pub struct Watch<'a> {
@@ -42,80 +42,20 @@ impl Observer for Watch<'_> {
         }
     }
 
-    fn recalled(&mut self, state: &mut State, subject: Subject) {
+    fn channel_amended(&mut self, state: &mut State, subject: Subject, amendment: Amendment) {
         if let Some(leader) = self.leader.as_deref_mut() {
-            let mut leading = leader.at_work(state, &mut self.cx);
-            leading.note_stragglers(subject);
-            leading.changed(subject, Some(Code::LoanOverrun));
-            leading.put_back_if_unserved(subject);
-            leading.reconsider(subject.slot, subject.record);
+            leader.at_work(state, &mut self.cx).channel_amended(subject, amendment);
         }
     }
 
-    fn archived(&mut self, state: &mut State, subject: Subject) {
-        let eras = state.summary.eras(state.table.key(subject.slot).topic);
-        if eras.is_some_and(|eras| subject.record.is_trimmed(eras.topic().history))
-            && let Some(leader) = self.leader.as_deref_mut()
-        {
-            let Leading { parts, mut cx } = leader.at_work(state, &mut self.cx);
-            parts.discounts.note_trim(subject.slot, &mut cx);
-        }
-        self.recalled(state, subject);
-    }
-
-    fn discounted(&mut self, state: &mut State, subject: Subject, bytes: u64) {
-        self.recalled(state, subject);
-        if let Some(leader) = self.leader.as_deref_mut() {
-            let Leading { parts, mut cx } = leader.at_work(state, &mut self.cx);
-            parts.discounts.discounted(subject.slot, bytes, &mut cx);
-        }
-    }
-
-    fn abandoned(&mut self, state: &mut State, subject: Subject) {
-        if let Some(leader) = self.leader.as_deref_mut() {
-            self.cx.local.counters.abandoned_loans += 1;
-            leader.parts.departures.note_verdict(&state.summary.verdicts);
-            if let Some(verdict) = state.summary.verdicts.last() {
-                let job = Job::new(state.table.key(subject.slot), GroupId(verdict.group), verdict.message);
-                leader.parts.holds.loans_mut().stragglers.end_wait(&job);
-            }
-            let mut leading = leader.at_work(state, &mut self.cx);
-            let Parts { departures, bindings, pools, .. } = &mut *leading.parts;
-            departures.watch_for_return(bindings, pools, &mut leading.cx);
-            // Only a frozen worker still has a hold, and so can be told.
-            leading.changed(subject, Some(Code::LoanOverrun));
-            leading.put_back_if_unserved(subject);
-            leading.reconsider(subject.slot, subject.record);
-        }
-    }
-
-    fn acquitted(&mut self, state: &mut State, subject: Subject) {
-        if let Some(leader) = self.leader.as_deref_mut() {
-            let mut leading = leader.at_work(state, &mut self.cx);
-            // The channel may have been backing off until now.
-            leading.changed(subject, None);
-            leading.reconsider(subject.slot, subject.record);
-        }
-    }
-
-    fn retimed(&mut self, state: &mut State, subject: Subject) {
-        self.acquitted(state, subject);
-    }
-
-    fn renewed(&mut self, state: &mut State, subject: Subject) {
-        if let Some(leader) = self.leader.as_deref_mut() {
-            leader.at_work(state, &mut self.cx).reconsider(subject.slot, subject.record);
-        }
-    }
-
-    fn restamped(&mut self, state: &mut State, topic: TopicId, era: u32) {
+    fn stamps_split(&mut self, state: &mut State, topic: TopicId, era: u32) {
         if let Some(leader) = self.leader.as_deref_mut() {
             let Leading { parts, mut cx } = leader.at_work(state, &mut self.cx);
             parts.restamps.restamped(topic, era, &mut cx);
         }
     }
 
-    fn groups_removed(&mut self, state: &mut State, groups: &[GroupId]) {
+    fn topics_changed(&mut self, state: &mut State, groups: &[GroupId]) {
         let Some(leader) = self.leader.as_deref_mut() else { return };
         let Leading { parts, cx } = &mut leader.at_work(state, &mut self.cx);
         parts.follows.topics_changed();
@@ -132,6 +72,55 @@ impl Observer for Watch<'_> {
 }
 
 impl Leading<'_> {
+    fn channel_amended(&mut self, subject: Subject, amendment: Amendment) {
+        match amendment {
+            Amendment::Recalled | Amendment::StampSplit => self.review_loans(subject),
+            Amendment::Archived => {
+                let state = &self.cx.state;
+                let eras = state.summary.eras(state.table.key(subject.slot).topic);
+                if eras.is_some_and(|eras| subject.record.is_trimmed(eras.topic().history)) {
+                    self.parts.discounts.note_trim(subject.slot, &mut self.cx);
+                }
+                self.review_loans(subject);
+            }
+            Amendment::Discounted(bytes) => {
+                self.review_loans(subject);
+                self.parts.discounts.discounted(subject.slot, bytes, &mut self.cx);
+            }
+            Amendment::DeathCounted => self.death_counted(subject),
+            Amendment::Acquitted | Amendment::Retimed => {
+                // The channel may have been backing off until now.
+                self.changed(subject, None);
+                self.reconsider(subject.slot, subject.record);
+            }
+            Amendment::LeaseRenewed => self.reconsider(subject.slot, subject.record),
+        }
+    }
+
+    /// Ends the holds of loans that the record no longer has, and tells the pools. A recount passes over a record that has
+    /// been written, so every amendment that may write one does this in its place.
+    fn review_loans(&mut self, subject: Subject) {
+        self.note_stragglers(subject);
+        self.changed(subject, Some(Code::LoanOverrun));
+        self.put_back_if_unserved(subject);
+        self.reconsider(subject.slot, subject.record);
+    }
+
+    fn death_counted(&mut self, subject: Subject) {
+        let (Parts { departures, bindings, pools, holds, .. }, cx) = (&mut *self.parts, &mut self.cx);
+        cx.local.counters.abandoned_loans += 1;
+        departures.note_verdict(&cx.state.summary.verdicts);
+        if let Some(verdict) = cx.state.summary.verdicts.last() {
+            let job = Job::new(cx.state.table.key(subject.slot), GroupId(verdict.group), verdict.message);
+            holds.loans_mut().stragglers.end_wait(&job);
+        }
+        departures.watch_for_return(bindings, pools, cx);
+        // Only a frozen worker still has a hold, and so can be told.
+        self.changed(subject, Some(Code::LoanOverrun));
+        self.put_back_if_unserved(subject);
+        self.reconsider(subject.slot, subject.record);
+    }
+
     fn call_applied(&mut self, applied: Applied) {
         let Applied {
             origin,

@@ -3,13 +3,14 @@
 use runnel_model::append::{Append, Receipt};
 use runnel_model::channel::{Record, Run, is_accepted};
 use runnel_model::counters::Counters;
-use runnel_model::ids::{SessionId, TopicId};
+use runnel_model::ids::TopicId;
 use runnel_model::message::{Address, Location};
 use runnel_model::stats::with_loan_headroom;
 use runnel_model::storage::Placed;
 use runnel_proto::wire::Topic;
 use runnel_proto::{Code, Position};
 
+use super::apply::Caller;
 use super::{Outcome, Pending, State};
 
 /// An expected last position that is never met.
@@ -28,7 +29,7 @@ impl State {
     #[inline]
     pub(super) fn send(
         &mut self,
-        session: SessionId,
+        caller: Caller,
         topic: TopicId,
         record: &mut Record,
         location: Location,
@@ -39,7 +40,7 @@ impl State {
         let run = record.send(eras.topic(), (time, self.latest), location, &mut lives)?;
         self.summary.lives = lives;
         self.place(topic, record, location, run);
-        self.note_writer(session, record, location.length.into());
+        self.note_writer(caller, record, location.length.into());
         Ok(Outcome::Sent(record.position(record.last)))
     }
 
@@ -47,7 +48,7 @@ impl State {
     #[inline(never)]
     pub(super) fn apply_append(
         &mut self,
-        session: SessionId,
+        caller: Caller,
         record: &mut Record,
         mut append: Append,
         entry: &Pending,
@@ -74,7 +75,7 @@ impl State {
             if let Some(message) = append.messages().next().filter(|_| !record.is_closed()) {
                 let run = record.push(history, time, entry.locate(message));
                 self.place(topic, record, entry.locate(message), run);
-                self.note_writer(session, record, message.len() as u64);
+                self.note_writer(caller, record, message.len() as u64);
             }
             record.take_effects(group, &effects, self.latest);
             return Ok(Outcome::Done);
@@ -83,18 +84,18 @@ impl State {
         let verdict = record.judge(terms)?;
         if is_accepted(verdict) {
             let only_closes = !is_absent && terms.count == 0 && terms.form.closed;
-            if let Some(code) = self.unpaid.filter(|_| !only_closes) {
+            if let Some(code) = caller.unpaid.filter(|_| !only_closes) {
                 return Err(code);
             }
             // The leader has checked the disks for an append with messages.
             if self.summary.disk_full && terms.count == 0 && record.would_grow(terms) {
                 return Err(Code::DiskFull);
             }
-            let is_by_borrower = terms.count != 0 && record.is_by_borrower(terms, session);
+            let is_by_borrower = terms.count != 0 && record.is_by_borrower(terms, caller.origin.session);
             let mut has_headroom = is_by_borrower || append.steers_turn && eras.topic().holds_turns;
             let mut is_unlimited = is_by_borrower;
             if let Some((group, effects)) = &append.effects {
-                record.check_effects(*group, effects, record.is_by_borrower(terms, session))?;
+                record.check_effects(*group, effects, record.is_by_borrower(terms, caller.origin.session))?;
                 // A channel that is both paused and full could otherwise never drain.
                 let would_wake = record.would_wake(*group, effects);
                 has_headroom |= terms.count != 0 && would_wake;
@@ -135,7 +136,7 @@ impl State {
                 self.place(topic, record, location, run);
             }
             if bytes > 0 || is_absent {
-                self.note_writer(session, record, bytes);
+                self.note_writer(caller, record, bytes);
             }
             if let Some((group, effects)) = &append.effects {
                 let had_deaths = record.cursor(*group).is_some_and(|cursor| cursor.worker_deaths > 0);
@@ -150,8 +151,8 @@ impl State {
 
     /// Has a call's messages count against its subject, or the record that it has made without any.
     #[inline]
-    pub(super) fn note_writer(&self, session: SessionId, record: &mut Record, bytes: u64) {
-        let writer = self.on_behalf_of.unwrap_or_else(|| self.sessions.subject(session));
+    pub(super) fn note_writer(&self, caller: Caller, record: &mut Record, bytes: u64) {
+        let writer = caller.on_behalf_of.unwrap_or_else(|| self.sessions.subject(caller.origin.session));
         if !record.is_written_only_by(writer) {
             record.note_writer(writer, bytes);
         }

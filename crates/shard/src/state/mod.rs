@@ -25,14 +25,14 @@ use runnel_proto::Position;
 use runnel_proto::wire::{Cluster, ClusterDiff};
 use smallvec::SmallVec;
 
-pub use apply::{Applied, Observer, Subject};
+pub use apply::{Amendment, Applied, Observer, Subject};
 pub use offspring::Offspring;
 pub use prepared::Prepared;
 pub use recent::Recent;
 use runnel_model::channel::{RUN_LENGTH, Record};
 use runnel_model::codec::Malformed;
 use runnel_model::command::{self, Command, Membership};
-use runnel_model::ids::{LogTime, ReplicaId, SpaceId, SubjectId};
+use runnel_model::ids::{LogTime, ReplicaId, SpaceId};
 use runnel_model::message::{Address, Location};
 use runnel_model::storage::{
     Changes, EntryHeader, INDEX_ENTRY_BYTES, Placed, Records, Saved, unread_key_bytes,
@@ -71,10 +71,6 @@ pub struct State {
     /// The latest that the true time can have been at the entry that is being applied. Whatever lasts for a span is
     /// counted from this, and ends by the log's time, so that doubt about the time makes nothing end early.
     latest: LogTime,
-    /// The subject that the next call of the entry counts against, if that is not its session's.
-    on_behalf_of: Option<SubjectId>,
-    /// How the next call is refused if it would store anything new. It too is set only within an entry.
-    unpaid: Option<runnel_proto::Code>,
     /// The records that this entry has written for the first time in an era, which may have moved their resume times.
     retimed: Vec<SlotId>,
     pending: VecDeque<Pending>,
@@ -109,8 +105,6 @@ impl State {
             calls_applied: 0,
             unreadable: None,
             latest: 0,
-            on_behalf_of: None,
-            unpaid: None,
             retimed: Vec::new(),
             pending: VecDeque::new(),
             unprepared: 0,
