@@ -128,6 +128,7 @@ async def test_a_subscription_from_a_version_that_a_restore_has_undone_raises(tm
         kept = await save(store, task(WORKING, "kept"))
         subprocess.run([program, "backup", "--to", archive, "--servers", ADDRESS], check=True)
         lost = await save(store, task(WORKING, "lost"), kept)
+        far = await save(store, task(WORKING, "far"), await save(store, task(WORKING, "near"), lost))
         of_lost_task = await save(store, task(WORKING, task_id="later"))
     place = ["--address", ADDRESS, "--data", str(restored)]
     subprocess.run([program, "restore", "--as-copy", "--from", archive, *place], check=True)
@@ -148,6 +149,9 @@ async def test_a_subscription_from_a_version_that_a_restore_has_undone_raises(tm
         failed = (await store.get("task", CONTEXT)).version
         assert await versions("task", kept) == [new, failed]
         assert await versions("task", failed) == []
+        for undone in (lost, far):
+            with pytest.raises(runnel.Refused, match="has been restored"):
+                await versions("task", undone)
 
 
 async def test_a_cancel_needs_no_version_but_does_not_change_a_terminal_or_absent_task(

@@ -956,6 +956,13 @@ async def test_a_trimmed_copy_has_a_turn_that_ended_in_the_queue_as_it_was(
     assert [it["id"] for it in await turns.read("c") if it["ended_at"]] == ["b", "c", "d"]
 
 
+async def test_a_turn_that_was_stopped_in_the_queue_keeps_its_place_in_a_copy_without_the_trim(
+    client: runnel.Client, topic: str, turns: Turns
+) -> None:
+    await add_records(client, topic, asked("d"), *answered("b"), {"type": "stop", "id": "d"}, *answered("c"))
+    assert [it["id"] for it in await turns.read("c") if it["ended_at"]] == ["b", "c", "d"]
+
+
 @pytest.mark.parametrize("is_old", [False, True])
 async def test_an_operator_s_skips_end_the_same_turns_in_a_trimmed_copy_which_goes_on(
     is_old: bool, client: runnel.Client, topic: str, turns: Turns, spawn: Spawn
@@ -982,7 +989,7 @@ async def test_an_operator_s_skips_end_the_same_turns_in_a_trimmed_copy_which_go
     records = [json.loads(it.body) async for it in client.replay("c", topic=topic)]
     for record in records:
         if is_old and record["type"] == "skip":
-            record.pop("life", None)
+            del record["life"], record["time"]
     assert records[0] == asked("a")
     await add_records(client, topic, *records, name="copy")
     assert await failed("copy") == await failed("c") == ["a", "b"]
@@ -999,6 +1006,43 @@ async def test_an_operator_s_skips_end_the_same_turns_in_a_trimmed_copy_which_go
     assert await turns.read("copy", before=copy[5]["cursor"], last=5) == copy[:5]
     assert await turns.read("copy", last=37) == copy[1:]
     assert await turns.trim("copy", 0) == 38
+
+
+@pytest.mark.parametrize(
+    "case",
+    [
+        "same life",
+        "old, and answered",
+        pytest.param("old", marks=pytest.mark.xfail(strict=True, reason="the copy's own would be the same")),
+    ],
+)
+async def test_a_copied_skip_that_ended_no_turn_ends_none_in_the_copy(
+    case: str, client: runnel.Client, topic: str, turns: Turns
+) -> None:
+    await store_turns(client, topic, range(1))
+    assert await turns.trim("c", 0) == 1
+    await add_records(client, topic, *map(asked, "abcde"))
+    # The trim record is at 4 here, and `c` is there in the copy.
+    life = (await client.inspect("c", topic=topic)).groups["default"].committed.life
+    while (seq := (await client.inspect("c", topic=topic)).groups["default"].committed.seq) < 4:
+        await client.skip("c", runnel.Position(life, seq + 1), topic=topic)
+    if case == "old, and answered":
+        await add_records(client, topic, *(record for id in "abc" for record in answered(id)))
+    records = [json.loads(it.body) async for it in client.replay("c", topic=topic)]
+    assert [it["seq"] for it in records if it["type"] == "skip"][-1] == 4
+    assert [it["type"] for it in records[:4]] == ["trim", "message", "message", "message"]
+
+    # The original claims to have had the copy's life.
+    life = await add_records(client, topic, name="copy")
+    records[0]["state"]["life"] = life
+    for record in records:
+        if record["type"] == "skip" and case == "same life":
+            record["life"] = life
+        elif record["type"] == "skip":
+            del record["life"], record["time"]
+    await add_records(client, topic, *records, name="copy")
+    copy, original = [[(it["id"], it["status"]) for it in await turns.read(name)] for name in ["copy", "c"]]
+    assert copy == original
 
 
 @pytest.mark.parametrize("is_trim_first", [False, True])

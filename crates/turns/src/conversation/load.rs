@@ -167,13 +167,13 @@ impl Conversation {
     async fn find_original(&mut self) -> Outcome<bool> {
         let Some(last) = self.transcript.copy_in_doubt() else { return Ok(false) };
         let (mut after, mut records) = (Position::new(self.transcript.position.life, 0), Vec::new());
-        while after.seq < last {
+        while after.seq < self.transcript.position.seq {
             let page = self.follow(after, 0, SHORT_PAGE_BYTES).await?;
             after = next_after(&page);
             records.extend(page.messages);
         }
-        records.truncate(last as usize);
-        let found = Original::find_in(&records);
+        records.truncate(self.transcript.position.seq as usize);
+        let found = Original::find_in(&records, last as usize);
         Ok(found.is_some()
             && std::mem::replace(&mut self.transcript.summary.original, found.clone()) != found)
     }

@@ -120,9 +120,8 @@ impl Conversation {
     /// A turn that readers show as skipped gets its `skip` first, so that the record passes over it.
     fn waking(&self, record: Option<Send>, wake: Wake) -> Append {
         let skipped = self.transcript.unfinished().filter(|turn| self.standing.has_skipped(turn));
-        let life = self.transcript.position.life;
         let skips =
-            skipped.map(|turn| outgoing(Object::of_type("skip").with("seq", turn.seq).with("life", life)));
+            skipped.map(|turn| outgoing(Object::of_type("skip").with("seq", turn.seq).with("id", &turn.id)));
         let effects = Some(Effects { group: Some(effects::Group::Wake(wake)), trim_through: None });
         Append { messages: skips.chain(record).collect(), effects, ..Append::default() }
     }

@@ -9,7 +9,6 @@
 
 mod answer;
 mod checkpoint;
-
 mod copies;
 mod cuts;
 mod original;
@@ -102,8 +101,9 @@ impl Transcript {
     }
 
     /// Changes whenever turns are removed, moved or in doubt, which no event but a snapshot can show.
-    pub fn removals(&self) -> (u64, u64, u64, Option<u64>) {
-        (self.first(), self.summary.duplicates, self.adopted_at(), self.copy_in_doubt())
+    pub fn removals(&self) -> (u64, u64, u64, Option<(u64, u64)>) {
+        let doubt = self.copy_in_doubt().map(|last| (last, self.copy_signs.stray_end));
+        (self.first(), self.summary.duplicates, self.adopted_at(), doubt)
     }
 
     /// No turn whose message was before this record is left.
@@ -248,7 +248,7 @@ impl Transcript {
                     self.turn_mut(seq).status = Status::Failed;
                     changed.push(seq);
                 }
-                None => {}
+                None => self.copy_signs.stray_end = self.position.seq,
             },
             "begin" => {
                 // A worker reads its own `begin` back, and does not run the step if a stop has come first.

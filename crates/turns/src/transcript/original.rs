@@ -10,7 +10,7 @@ use runnel_proto::Position;
 use runnel_proto::wire::Message;
 use serde::{Deserialize, Serialize};
 
-use super::{Checkpoint, Hashes, Transcript, Turn};
+use super::{Checkpoint, Hashes, Status, Transcript, Turn};
 use crate::json::Fields;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -29,11 +29,44 @@ pub struct Original {
 pub(super) struct CopySigns {
     skip: u64,
     pub trim: u64,
+    /// That of the latest `end` that has met no turn. It may show that a skip has been misread.
+    pub stray_end: u64,
+}
+
+/// A skip that names its turn by a position.
+struct Skip {
+    named: u64,
+    life: Option<u64>,
+    /// When the broker first stored it. Format 7 and earlier have neither this nor the life.
+    time: Option<u64>,
+}
+
+impl Skip {
+    fn in_message(message: &Message) -> Option<Skip> {
+        with_record(message, "skip", |it| {
+            let skip = Skip { named: it.get("seq")?, life: it.get("life"), time: it.get("time") };
+            it.get::<String>("id").is_none().then_some(skip)
+        })
+    }
+}
+
+/// Whether an attempt at this turn begins among the records and runs its handler, which none does after a skip.
+fn runs_in(records: &[Message], id: &str) -> bool {
+    let is_named = |record: &Fields| record.get::<String>("id").is_some_and(|it| it == id);
+    let has_run = |end: &Fields| {
+        is_named(end)
+            && matches!(end.get("status"), Some(Status::Completed | Status::Postponed | Status::Waiting))
+    };
+    let is = |message, kind, test: &dyn Fn(&Fields) -> bool| {
+        with_record(message, kind, |it| Some(test(it))) == Some(true)
+    };
+    records.iter().skip_while(|it| !is(it, "start", &is_named)).any(|it| is(it, "end", &has_run))
 }
 
 impl Original {
-    /// Takes the copy's records from its first, at least up to [`Transcript::copy_in_doubt`].
-    pub fn find_in(records: &[Message]) -> Option<Original> {
+    /// Takes all the copy's records, and the `last` that is [in doubt](Transcript::copy_in_doubt).
+    pub fn find_in(all: &[Message], last: usize) -> Option<Original> {
+        let records = all.get(..last)?;
         let life = records.first()?.position?.life;
         let (trim, last_trim) = first_state(records)?;
         // A stored trim of format 7 or earlier has the ids of messages that it has kept, too.
@@ -43,15 +76,24 @@ impl Original {
         let (start, mut copy) = (original.position, Transcript::new(life));
         copy.summary.original = Some(found.clone());
         for (message, seq) in records.iter().zip(1..) {
-            if let Some((named, named_life)) =
-                with_record(message, "skip", |it| Some((it.get("seq")?, it.get::<u64>("life"))))
-            {
+            if let Some(Skip { named, life: named_life, time }) = Skip::in_message(message) {
                 let met = original.unfinished.get(&named).map(|seq| &original.turns[seq]);
-                let is_copied = match named_life.filter(|_| life != start.life) {
-                    Some(named_life) => start.life == named_life,
+                let is_copied = match named_life {
+                    Some(named_life) if named_life != start.life => false,
+                    Some(_) if life != start.life => true,
+                    _ if time.is_some_and(|time| time != message.time) => true,
                     // A skip passes only the first unread message. So one of the copy's own names an earlier record,
                     // and cannot have passed a turn that still goes on.
-                    None => seq < last_trim || named >= seq || met.is_some_and(|turn| turn.halt.is_none()),
+                    _ if seq < last_trim || named >= seq => true,
+                    _ if time.is_some() => false,
+                    _ => {
+                        let later = &all[seq as usize..];
+                        met.is_some_and(|turn| turn.halt.is_none())
+                            || copy
+                                .unfinished
+                                .get(&named)
+                                .is_some_and(|it| runs_in(later, &copy.turns[it].id))
+                    }
                 };
                 if is_copied {
                     found.through = seq;
@@ -107,9 +149,9 @@ fn first_state(records: &[Message]) -> Option<(Checkpoint, u64)> {
 }
 
 impl Transcript {
-    /// The last record that [`Original::find_in`] needs, if this reader has read a trimmed copy from its start.
+    /// The last record that [`Original::find_in`] must judge, if this reader has read a trimmed copy from its start.
     pub fn copy_in_doubt(&self) -> Option<u64> {
-        let CopySigns { skip, trim } = self.copy_signs;
+        let CopySigns { skip, trim, .. } = self.copy_signs;
         (trim > 0 && self.omitted == 0).then_some(skip.max(trim))
     }
 
@@ -132,6 +174,9 @@ impl Transcript {
 
     /// The unfinished turn that the skip at the present position names.
     pub(super) fn skipped(&mut self, record: &Fields) -> Option<u64> {
+        if let Some(id) = record.get::<String>("id") {
+            return self.unfinished_ids.get(&id).copied();
+        }
         let seq = self.position.seq;
         self.copy_signs.skip = seq;
         match self.summary.original.as_ref().filter(|it| seq <= it.through) {

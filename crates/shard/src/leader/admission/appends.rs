@@ -56,7 +56,9 @@ pub fn encode_skip(
     leaves_record: bool,
     cx: &mut LeaderContext,
 ) -> Vec<u8> {
-    let body = format!(r#"{{"type":"skip","seq":{},"life":{}}}"#, message.seq, message.life).into();
+    // A copy of the record is stored at another time, and so shows that it names a position of another channel.
+    let (Position { life, seq }, time) = (message, cx.time());
+    let body = format!(r#"{{"type":"skip","seq":{seq},"life":{life},"time":{time}}}"#).into();
     let append = wire::Append {
         messages: Vec::from_iter(leaves_record.then(|| wire::Send { body, headers: Vec::new() })),
         expected_generation,
@@ -64,7 +66,7 @@ pub fn encode_skip(
         ..wire::Append::default()
     };
     let mut bytes = Vec::new();
-    Append::encode(&mut bytes, key, group, cx.time(), &append);
+    Append::encode(&mut bytes, key, group, time, &append);
     bytes
 }
 
