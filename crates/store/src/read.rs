@@ -405,8 +405,8 @@ impl<'a> Finder<'a> {
         }
     }
 
-    /// Gives a tombstone if the message is missing here, and has it repaired. `None` if the message's segment has been
-    /// reclaimed without it.
+    /// Gives a tombstone if the message is missing here, and has it repaired. `None` if the message lies nowhere, and
+    /// the latest checkpoint does not hold it.
     pub fn find(
         &mut self,
         parts: &Parts,
@@ -431,13 +431,19 @@ impl<'a> Finder<'a> {
             }
             // A segment goes only after the view shows where its survivors went. They may have moved
             // again by the time that they are read, so this ends only when the answer stays the same.
-            let index = parts.ledger.view().index;
-            let moved = moved_to(&*index, self.home(at), at)?;
+            let view = parts.ledger.view();
+            let moved = moved_to(&*view.index, self.home(at), at)?;
             if moved.is_none() || moved == location {
                 // One commit replaces a tombstone by a moved entry, so both must be looked up in one view.
-                let known = repair::tombstone(&*index, self.home(at), at)?;
-                let suspect = || spoilt.inspect(|it| parts.suspects.note(self.space, at, it.clone()));
-                return Ok(known.or_else(suspect));
+                if let Some(known) = repair::tombstone(&*view.index, self.home(at), at)? {
+                    return Ok(Some(known));
+                }
+                // A transfer leaves out what dies while it runs, and a salvage can take away the log of that death.
+                let is_held = |record: Record| record.keeps_locally(at);
+                if spoilt.is_none() && record(&view, self.space, self.key)?.is_some_and(is_held) {
+                    spoilt = Some(Verified::tombstone(self.key, LogTime::MAX));
+                }
+                return Ok(spoilt.inspect(|it| parts.suspects.note(self.space, at, it.clone())));
             }
             parts.counters.moved_reads.add(1);
             location = moved;

@@ -404,8 +404,7 @@ impl Channel {
             parts.counters.exports_passed_over.add(1 + gone);
             return Ok(true);
         }
-        // This need not be damage: the space may have been given up or split, or may itself have come by a
-        // transfer that left the message out, and have had no checkpoint since.
+        // This is no damage: the space has been given up or split.
         tracing::warn!(%space, %position, "a transfer must start again: a message has been reclaimed");
         Ok(false)
     }

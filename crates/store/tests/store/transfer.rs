@@ -171,6 +171,33 @@ fn the_sender_goes_on_living_and_leaves_out_only_what_it_no_longer_holds() {
     assert!(then.check(&store, COPY).unwrap() >= 50);
 }
 
+/// The receiver never gets the log that would end those messages, as after a salvage.
+#[test]
+fn what_a_transfer_has_left_out_is_missing_in_the_copy_and_in_copies_of_that() {
+    let mut rig = Rig::on(&Drive::new(0));
+    for _ in 0..200 {
+        rig.send("doomed", 400);
+        rig.sync().unwrap();
+    }
+    rig.checkpoint().unwrap();
+    let then = rig.shard.clone();
+    let mut chunks = vec![export(&rig.store, 1, 0).unwrap()];
+    rig.delete("doomed");
+    rig.wait(HISTORY + HISTORY / 2);
+    rig.checkpoint().unwrap();
+    tidy(&rig.store).unwrap();
+    chunks.extend((1..).map_while(|chunk| export(&rig.store, 1, chunk)));
+    assert!(rig.counter("exports_passed_over") > 100);
+
+    let [survivor, joiner] = [1, 2].map(|seed| Drive::new(seed).open(TINY).unwrap().store);
+    import_all(&survivor, SPACE, &chunks).unwrap();
+    assert!(import_all(&joiner, SPACE, &export_all(&survivor)).unwrap().missing_messages > 100);
+    for store in [survivor, joiner] {
+        let read = then.read_copy(&store, SPACE, "doomed");
+        assert_eq!(read_messages(&store, read).unwrap(), Err(Missing::Lost));
+    }
+}
+
 #[test]
 fn an_export_from_before_a_split_does_not_take_the_upper_half_for_deleted() {
     let mut rig = Rig::on(&Drive::new(0));
