@@ -244,7 +244,9 @@ impl Node {
             node.follow_description(log);
             node.tend_splits(log);
             node.write_notes(log);
-            node.note_founders(log);
+            if node.view.health.serving {
+                node.note_founders(log);
+            }
         })
     }
 

@@ -183,10 +183,10 @@ impl Node {
         self.workers.shards().map(|replica| replica.state.pending_bytes()).sum()
     }
 
-    /// Names all founding replicas in one note, before any of them writes its own. Those notes may fall into different
-    /// batches, and a start that finds one replica founds no others, so a crash between them would lose votes.
+    /// Names all founding replicas in one note. Call it before any other note names a replica: a start that finds one
+    /// replica founds no others, so the rest would lose their votes.
     pub(super) fn note_founders(&mut self, log: &mut impl Log) {
-        if self.view.health.serving && std::mem::take(&mut self.must_note_founders) {
+        if std::mem::take(&mut self.must_note_founders) {
             let replicas = self.workers.shards().map(Shard::identity).collect();
             let checkpoints = self.workers.shards().map(Shard::checkpoint_note).collect();
             let note = Note { replicas, checkpoints, ..Note::default() };

@@ -229,6 +229,7 @@ impl Node {
         log: &mut impl Log,
     ) {
         tracing::warn!(shard = shard.0, "salvaging the shard from what this node has of it");
+        self.note_founders(log);
         if self.workers.shard(shard).is_none() {
             self.add_empty_shard(shard);
         }

@@ -83,6 +83,7 @@ impl Node {
     }
 
     fn start_child(&mut self, parent: ShardId, child: Shard, log: &mut impl Log) {
+        self.note_founders(log);
         let child = match self.heir_of_offspring(&child) {
             Some(heir) => child.into_replica_of(heir, &mut self.context()),
             None => child,

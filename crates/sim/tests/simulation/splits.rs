@@ -1,7 +1,8 @@
 //! The stories of shards that split by themselves. The seeds that split have the faults.
 
-use runnel_client::NodeId;
+use runnel_client::diagnosis::Cause;
 use runnel_client::protocol::Operation;
+use runnel_client::{NodeId, ShardId};
 use runnel_model::config::Config;
 use runnel_sim::{ClientId, Damage, Setup, Subject, World};
 
@@ -378,7 +379,11 @@ fn a_node_that_has_missed_a_split_helps_the_lower_half_while_the_upper_is_out_of
         assert!(!world.status(node).unwrap().lacks_witnesses());
     }
     let send = world.send(client, &Subject::new("default", &name), 100);
-    world.outcome(send).expect("the lower half does not serve");
+    let outcome = world.outcome(send);
+    if outcome.is_err() {
+        assert_status_explains(&world, SHARD, &[(Cause::CatchingUp, C), (Cause::Down, A), (Cause::Down, B)]);
+    }
+    outcome.expect("the lower half does not serve");
 }
 
 /// This bug is open, and is among the known issues.
@@ -388,9 +393,35 @@ fn a_node_that_has_missed_splits_keeps_its_replica_until_all_voters_know_of_the_
     runnel_sim::simulate(2_000_003_620_022);
 }
 
-/// This bug is open, and is among the known issues.
 #[test]
-#[should_panic(expected = "the cluster is stuck")]
 fn a_founder_that_has_never_served_helps_its_shards_after_another_is_lost() {
     runnel_sim::simulate(6_000_003_620_040);
+}
+
+/// The story of that seed. B has two witnesses, so it cannot begin without D, and the second shard has only A.
+#[test]
+fn a_waiting_founder_that_misses_a_split_keeps_its_other_votes_through_a_restart() {
+    for seed in 0..5 {
+        let mut world = World::new(Setup { zones: 2, shards: 2, ..Setup::plain(4, seed) });
+        let (client, other) = (world.add_client(), ShardId(2));
+        assert!(world.destroy(D));
+        world.joined("zone-1");
+        world.ask(client, Operation::SplitShard(SHARD)).unwrap();
+        world.ask(client, Operation::SetHealAfter(seconds(5))).unwrap();
+        world.run_until("B has passed on its vote, and lost the shard", seconds(60), |world| {
+            world.replica(B, SHARD).is_none()
+        });
+        world.run_for(seconds(1));
+        assert!(world.is_waiting(B) && world.leader(other).is_none());
+
+        world.kill(B);
+        world.start(B);
+        world.run_for(seconds(15));
+        assert!(world.replica(B, other).is_some(), "the founder has lost its vote");
+        let status = world.status(B).unwrap();
+        assert!(world.is_waiting(B) && status.detail.contains("node vouch"), "{status:?}");
+        world.vouch(B);
+        world.run_until("the shard has a leader", seconds(10), |world| world.leader(other).is_some());
+        world.finish(&[chat()]);
+    }
 }
