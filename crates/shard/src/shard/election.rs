@@ -29,6 +29,8 @@ const LONGEST_ELECTION: Duration = Duration::from_secs(4);
 
 /// What an election is given besides, if it needs a node whose disk or witnesses are slow.
 const SLOW_VOTE: Duration = Duration::from_secs(3);
+/// While the disks that an election needs keep writes waiting for this long or more, it is given that time too.
+const VERY_SLOW_VOTE: Duration = Duration::from_secs(1);
 
 /// How long a request for a pre-vote waits for this replica to give up on its leader too.
 const PRE_VOTE_LIFETIME: Duration = HEARTBEAT.saturating_mul(2);
@@ -49,6 +51,8 @@ pub struct ElectionTimer {
     /// It has put off its own campaign for another's. It does so once for each election, since the other may be unable to win.
     has_yielded: bool,
     handed_over: bool,
+    /// `campaign_at` is the end of an election that may yet be won.
+    awaits_votes: bool,
     /// The node whose election this replica waits for.
     candidate: Option<NodeId>,
     /// The others that stand in this replica's own election, and whether one has a better log or else a lower id.
@@ -74,7 +78,7 @@ impl ElectionTimer {
     pub fn await_election(&mut self, handed_over: bool, round_trip: Duration, cx: &mut Context) {
         let patience = LONGEST_ELECTION.min((ELECTION + round_trip) * (1 << self.elections.min(4)));
         self.campaign_at = cx.now + patience + jitter(patience.min(LONGEST_ELECTION / 2), cx);
-        self.elections += 1;
+        (self.elections, self.awaits_votes) = (self.elections + 1, true);
         (self.leader_heard_at, self.handed_over, self.has_yielded) = (None, handed_over, false);
         (self.candidate, self.rivals, self.has_better_rival) = (None, Vec::new(), false);
     }
@@ -82,6 +86,7 @@ impl ElectionTimer {
     /// The election that is under way cannot be won.
     fn campaign_now(&mut self, now: Instant) {
         (self.leader_heard_at, self.campaign_at, self.handed_over) = (None, now, false);
+        self.awaits_votes = false;
     }
 
     /// This replica leads. Says whether it was asked to.
@@ -126,6 +131,24 @@ impl Shard {
             Some(delay) if !cx.view.health.declines_leadership => delay,
             _ => self.link_delay(cx) + SLOW_VOTE,
         }
+    }
+
+    /// How much longer the running election is given, because its votes wait for very slow disks. A vote that is not yet
+    /// durable has waited no longer than its disk's oldest write, so no election is given up for its syncs alone. The
+    /// next would need as many. This goes by the present waits, so it ends when the disks recover.
+    fn vote_sync_delay(&self, cx: ReadContext) -> Duration {
+        let wait = |id: &ReplicaId| cx.view.peers.all[&id.node()].health.write_wait_millis;
+        let others = self.voters().filter(|id| id.node() != cx.view.node && is_there(id.node(), cx));
+        let mut quickest = Vec::from_iter(others);
+        quickest.sort_by_key(wait);
+        quickest.insert(0, self.id());
+        let needed = (2..=quickest.len()).find(|&count| self.is_majority(&quickest[..count], None));
+        let slowest_needed = needed.map_or(0, |count| wait(&quickest[count - 1]));
+        [cx.view.health.write_wait_millis, slowest_needed]
+            .into_iter()
+            .map(|millis| Duration::from_millis(millis.into()))
+            .filter(|&wait| wait >= VERY_SLOW_VOTE)
+            .sum()
     }
 
     /// Whether the voters that this replica hears from, itself included, are a majority without `absent`.
@@ -256,9 +279,12 @@ impl Shard {
             || cx.now < self.election_timer.campaign_at
             // The sync that is under way has the replica advanced, and the campaign begins then.
             || !self.consensus.is_log_durable()
+            || self.election_timer.awaits_votes
+                && cx.now < self.election_timer.campaign_at + self.vote_sync_delay(cx.read())
         {
             return;
         }
+        self.election_timer.awaits_votes = false;
         self.consensus.campaign();
         self.redate_if_first_of_generation();
         let pause = TICK * (2 << self.election_timer.campaigns.min(2));

@@ -71,6 +71,42 @@ fn a_slow_leader_keeps_a_shard_that_cannot_do_without_it() {
     });
 }
 
+/// A second election would need the same syncs as the first.
+#[test]
+fn no_election_is_given_up_while_its_votes_are_being_synced() {
+    let syncs = [1_700, 2_500, 4_000].map(Duration::from_millis);
+    for (sync, slow) in syncs.into_iter().flat_map(|sync| [B, C].map(|it| (sync, it))) {
+        for phase in 0..4 {
+            let setup = |_| Setup { options: Options::default(), ..Setup::plain(3, phase) };
+            play_so_often(1, setup, |world, client| {
+                world.sent(client);
+                world.slow_syncs(slow, sync);
+                load_for(world, client, seconds(5) + sync * phase as u32 / 4);
+                let before = term(world, B);
+                world.kill(A);
+                // A slow candidate takes two syncs for its log, and two for its vote.
+                world.run_until("there is a leader", 4 * sync, |world| world.leader(SHARD).is_some());
+                assert_eq!(term(world, B), before + 1, "with syncs of {sync:?} on node {slow}");
+            });
+        }
+    }
+}
+
+#[test]
+fn an_election_whose_votes_are_lost_is_repeated_as_soon_as_a_hung_disk_recovers() {
+    play(3, |world, client| {
+        world.sent(client);
+        world.hang_disk(B);
+        world.kill(A);
+        world.run_for(seconds(45));
+        world.cut(B, C);
+        world.release_disk(B);
+        world.run_for(STEP);
+        world.rejoin(B);
+        world.run_until("there is a leader", seconds(5), |world| world.leader(SHARD).is_some());
+    });
+}
+
 /// A known issue: the steps of a failover take two syncs each, however slow those are.
 #[test]
 #[should_panic(expected = "nothing is delivered for 10 s with syncs of 2.5s")]
