@@ -47,6 +47,7 @@ When you add an entry, add one line for it to the list where it belongs.
 - [220](220-timeouts-that-follow-the-heartbeats.md) The election timeout follows the measured gaps between heartbeats, which beat short fixed timers.
 - [221](221-leases-that-followers-grant.md) Followers grant each lease and report it with their votes, so the fence is short and slow links deliver.
 - [197](197-handing-a-shard-back.md) A shard is handed back only to a node that has caught up and is at rest.
+- [3763](3763-an-election-waits-for-its-syncs.md) An election is not given up while its votes are being synced.
 - [198](198-the-long-run.md) The first long run on 40 machines, and a floor for the election timeout after a mistaken election.
 - [1700](1700-leaders-leave-a-gray-node.md) Leaders leave a node that loses packets or syncs slowly, and a drained zone.
 - [1701](1701-stalls-at-the-peak.md) What failovers, restarts and growth cost at 1M messages a second, handovers that timed out, and the pace of catching up.
@@ -75,6 +76,7 @@ When you add an entry, add one line for it to the list where it belongs.
 - [1422](1422-a-stored-timer-queue.md) A leader stores its deadlines, and holds, loans and leases have one owner type.
 - [1423](1423-frequent-events-by-hand.md) Encoding answers and deliveries by hand gains little, and reusing a send's buffers nothing.
 - [1330](1330-no-node-guesses-a-restore.md) A cluster's identity says whom it replaces, so no node infers a restore. Running alone is a flag.
+- [3762](3762-which-waits-beside-an-emptied-witness-are-needed.md) Beside an emptied witness and a node that is down, waiting is the only safe answer.
 - [1340](1340-repairing-messages.md) Messages are repaired one by one, and a tombstone is never final.
 - [3400](3400-a-restore-gives-its-backup.md) A restore gives exactly its backup, less what an erasure has named.
 - [3401](3401-a-restore-names-what-it-replaces.md) A restore names the cluster that it replaces, and is refused where it cannot order the two.

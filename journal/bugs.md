@@ -869,6 +869,8 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [3010](3010-a-salvaged-copy-lacks-what-a-transfer-passed-over.md) A salvaged copy lacks what its transfer passed over.
 - [3011](3011-a-node-dropped-an-empty-replica-early.md) A node dropped an empty replica before all voters knew of its move.
 - [3012](3012-two-shards-never-began-to-serve.md) Two shards never began to serve.
+- [3760](3760-a-held-message-that-lies-nowhere-is-missing.md) A message that a checkpoint holds, and that lies nowhere, is missing.
+- [3761](3761-a-waiting-founder-lost-its-votes.md) A founder that had never served lost its votes in a restart.
 - [3013](3013-the-last-check-of-the-bug-round.md) The last check of the promises after the fixes.
 - [3420](3420-a-time-has-come-when-most-clocks-have-reached-it.md) A time has come when most members' clocks have reached it.
 - [3421](3421-a-gap-destroys-nothing.md) A gap that no monotonic clock has measured destroys nothing.

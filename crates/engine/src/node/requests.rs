@@ -542,10 +542,18 @@ impl Node {
 
     fn why_unwitnessed(&self, lacking: &[NodeId]) -> String {
         let address = |&node| self.view.cluster.member(node).map_or("?", |member| &member.address);
+        let is_empty = |node: &&NodeId| self.hears(**node) && self.view.peers.all[*node].is_provisional;
+        let empty = lacking.iter().find(is_empty).map(address);
         let lacking = lacking.iter().map(address).collect::<Vec<_>>().join(" or ");
-        let why = format!(
+        let mut why = format!(
             "confirms no writes, because too few of its disk witnesses record them: bring back {lacking}"
         );
+        if let Some(empty) = empty {
+            why += &format!(
+                ". {empty} runs on an empty folder, so start it on its former disk. Only if that is gone for good, run \
+                 `runnel node vouch {empty}`"
+            );
+        }
         if !self.witnessing.is_stranded(self.now) {
             return why;
         }
