@@ -19,10 +19,13 @@ From the leader's death to a delivery, in the simulator's virtual time, with one
 | 0.6, 1, 1.3 and 1.5 s | 2.9, 5.1, 5.5 and 7.1 s | The same |
 | 2 s | 11.1 s | The same |
 | 2.5 s | 25.1 s, in four elections | 12.6 s, in one |
-| 4 s | Over 100 s | 43.1 s, in one. What takes the time after the election was not traced. |
+| 4 s | Over 100 s | 43.1 s, in one. The backlog is then so large that a batch of the log takes two or three syncs. |
 
 **Still open.** The vote and the first entry take two syncs each, since the slow disk is always busy with its records as a witness, and the send takes another. To deliver within 10 s at 2.5 s, entries would have to reach the voter before its vote is durable.
 That is five times beyond the assumption on syncs, and `a_killed_leader_is_replaced_in_time_beside_a_very_slow_disk` is still expected to fail.
-If both survivors are that slow, they can also stand together and split the vote. The first form of the new test forbade that too, and failed.
+If both survivors are that slow, they can also stand together and split the vote. The first form of the new test forbade that too, and failed. Its second took a batch for one sync, and failed at 4 s.
+
+**What it uncovered.** With syncs of 4 s there had never been a leader, so status had always said `leaderless`. Now a leader came after 19 s, and status called its shard `unproven` for 3 s, until its first entry counted as stalled.
+`status_names_a_shard_for_as_long_as_a_very_slow_disk_holds_up_its_failover` failed for that. The first entry's wait now counts from the beginning of the election.
 
 **Tests.** `no_election_is_given_up_while_its_votes_are_being_synced`, with the mutant `election-outruns-its-syncs`, and `an_election_whose_votes_are_lost_is_repeated_as_soon_as_a_hung_disk_recovers`.

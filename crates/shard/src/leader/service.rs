@@ -63,6 +63,12 @@ impl Progress {
             .or(Some(Awaited { index: wanted_index, since: now }).filter(is_pending));
     }
 
+    /// Counts the time of a leader's election as its first entry's wait, so that a long one does not end in a status that
+    /// has yet to see a stall.
+    pub fn await_since(&mut self, index: u64, since: Instant) {
+        self.awaited = self.awaited.or(Some(Awaited { index, since }));
+    }
+
     /// Call after [`Progress::sample`].
     pub fn sample_commit(&mut self, committed: u64, now: Instant) {
         let since = self.behind_commit_since.unwrap_or(now);

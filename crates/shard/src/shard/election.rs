@@ -53,6 +53,8 @@ pub struct ElectionTimer {
     handed_over: bool,
     /// `campaign_at` is the end of an election that may yet be won.
     awaits_votes: bool,
+    /// When the first election began since there last was a leader.
+    pub began_at: Option<Instant>,
     /// The node whose election this replica waits for.
     candidate: Option<NodeId>,
     /// The others that stand in this replica's own election, and whether one has a better log or else a lower id.
@@ -78,6 +80,7 @@ impl ElectionTimer {
     pub fn await_election(&mut self, handed_over: bool, round_trip: Duration, cx: &mut Context) {
         let patience = LONGEST_ELECTION.min((ELECTION + round_trip) * (1 << self.elections.min(4)));
         self.campaign_at = cx.now + patience + jitter(patience.min(LONGEST_ELECTION / 2), cx);
+        self.began_at.get_or_insert(cx.now);
         (self.elections, self.awaits_votes) = (self.elections + 1, true);
         (self.leader_heard_at, self.handed_over, self.has_yielded) = (None, handed_over, false);
         (self.candidate, self.rivals, self.has_better_rival) = (None, Vec::new(), false);

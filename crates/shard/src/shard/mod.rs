@@ -298,6 +298,9 @@ impl Shard {
         }
         // One that is elected while a split is due needs its followers before it may serve.
         if leads && self.followers.begin(term, cx.now) {
+            if let Some(began_at) = self.election_timer.began_at {
+                self.progress.await_since(self.consensus.last_index(), began_at);
+            }
             cx.local.counters.elections += u64::from(!self.election_timer.won());
             tracing::debug!(shard = self.shard.0, term, "leading");
             self.apply_lag.set_returned_at(None);

@@ -84,8 +84,8 @@ fn no_election_is_given_up_while_its_votes_are_being_synced() {
                 load_for(world, client, seconds(5) + sync * phase as u32 / 4);
                 let before = term(world, B);
                 world.kill(A);
-                // A slow candidate takes two syncs for its log, and two for its vote.
-                world.run_until("there is a leader", 4 * sync, |world| world.leader(SHARD).is_some());
+                // The vote waits for the batch that is being written. A large batch takes three syncs.
+                world.run_until("there is a leader", 6 * sync, |world| world.leader(SHARD).is_some());
                 assert_eq!(term(world, B), before + 1, "with syncs of {sync:?} on node {slow}");
             });
         }
