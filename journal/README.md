@@ -218,6 +218,7 @@ When you add an entry, add one line for it to the list where it belongs.
 - [3480](3480-private-messages.md) A reserved header makes a message private, and steps that were stored without it are found by their type.
 - [3481](3481-turns-ask-instead-of-guessing.md) A trim never hides, a list checks its index against the shards, and a worker asks the broker about a strange epoch.
 - [3732](3732-a-skip-knows-when-it-was-stored.md) A skip has the time of its own storing, which tells it from its copy, and what an old one cannot tell.
+- [3733](3733-a-skip-in-a-copy-of-a-copy.md) A copy of a copy is refused where nothing tells which turn a skip names.
 - [3731](3731-replies-and-subscriptions-that-cannot-know.md) A reply without a mark is sent only at its click, and an A2A subscription that has lost its place raises.
 - [3730](3730-a-copy-replays-its-original.md) A trimmed copy replays its original from the `trim` record, to learn what its skips name and which records are repeats.
 - [3800](3800-a-feed-of-finished-turns.md) A worker reports finished turns to the feed before it commits them.

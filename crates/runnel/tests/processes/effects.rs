@@ -102,7 +102,8 @@ async fn a_skip_of_a_turn_leaves_a_record_and_a_refused_one_does_not() {
     cluster.kill_all();
     cluster.start_all();
     let messages = read_all(&client, "chat").await;
-    let skip = format!(r#"{{"type":"skip","seq":1,"life":{},"time":{}}}"#, first.life, messages[1].time);
+    let skip =
+        format!(r#"{{"type":"skip","seq":1,"life":{},"time":{},"behind":1}}"#, first.life, messages[1].time);
     assert_eq!(Vec::from_iter(messages.into_iter().map(|message| message.body)), ["first", &skip]);
     let mut worker = client.join(Pool::new()).unwrap();
     assert_eq!(in_time("a loan", worker.next()).await.unwrap().lent().held.committed, first);

@@ -173,7 +173,13 @@ impl Conversation {
             records.extend(page.messages);
         }
         records.truncate(self.transcript.position.seq as usize);
-        let found = Original::find_in(&records, last as usize);
+        let found = Original::find_in(&records, last as usize).map_err(|skip| {
+            let why = format!(
+                "the conversation {:?} may be a copy of a copy, so nothing tells which turn its record {} skips; trim that skip from the source, and copy again",
+                self.name, skip.0
+            );
+            refused(Code::BadRequest, why)
+        })?;
         Ok(found.is_some()
             && std::mem::replace(&mut self.transcript.summary.original, found.clone()) != found)
     }

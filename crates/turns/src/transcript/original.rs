@@ -39,12 +39,19 @@ struct Skip {
     life: Option<u64>,
     /// When the broker first stored it. Format 7 and earlier have neither this nor the life.
     time: Option<u64>,
+    /// The channel for which it was written had at least so many records before it.
+    behind: u64,
 }
+
+/// The `seq` of a skip that is either the original's or that of a copy in between, and would end different turns.
+#[derive(Debug, PartialEq)]
+pub struct UnclearSkip(pub u64);
 
 impl Skip {
     fn in_message(message: &Message) -> Option<Skip> {
         with_record(message, "skip", |it| {
-            let skip = Skip { named: it.get("seq")?, life: it.get("life"), time: it.get("time") };
+            let behind = it.get("behind").unwrap_or(0);
+            let skip = Skip { named: it.get("seq")?, life: it.get("life"), time: it.get("time"), behind };
             it.get::<String>("id").is_none().then_some(skip)
         })
     }
@@ -65,7 +72,11 @@ fn runs_in(records: &[Message], id: &str) -> bool {
 
 impl Original {
     /// Takes all the copy's records, and the `last` that is [in doubt](Transcript::copy_in_doubt).
-    pub fn find_in(all: &[Message], last: usize) -> Option<Original> {
+    pub fn find_in(all: &[Message], last: usize) -> Result<Option<Original>, UnclearSkip> {
+        Original::replay(all, last).transpose()
+    }
+
+    fn replay(all: &[Message], last: usize) -> Option<Result<Original, UnclearSkip>> {
         let records = all.get(..last)?;
         let life = records.first()?.position?.life;
         let (trim, last_trim) = first_state(records)?;
@@ -76,24 +87,28 @@ impl Original {
         let (start, mut copy) = (original.position, Transcript::new(life));
         copy.summary.original = Some(found.clone());
         for (message, seq) in records.iter().zip(1..) {
-            if let Some(Skip { named, life: named_life, time }) = Skip::in_message(message) {
+            if let Some(Skip { named, life: named_life, time, behind }) = Skip::in_message(message) {
                 let met = original.unfinished.get(&named).map(|seq| &original.turns[seq]);
+                let own = copy.unfinished.get(&named).map(|seq| &copy.turns[seq]);
+                // A skip passes only the first unread message. So one of a copy's own names an earlier record, and cannot
+                // have passed a turn that still goes on.
+                let is_original_s = || {
+                    seq < last_trim
+                        || named.max(behind) >= seq
+                        || met.is_some_and(|turn| turn.halt.is_none())
+                        || own.is_some_and(|turn| runs_in(&all[seq as usize..], &turn.id))
+                };
+                let is_stored_elsewhere =
+                    named_life.is_some_and(|it| it != life) || time.is_some_and(|time| time != message.time);
                 let is_copied = match named_life {
                     Some(named_life) if named_life != start.life => false,
-                    Some(_) if life != start.life => true,
-                    _ if time.is_some_and(|time| time != message.time) => true,
-                    // A skip passes only the first unread message. So one of the copy's own names an earlier record,
-                    // and cannot have passed a turn that still goes on.
-                    _ if seq < last_trim || named >= seq => true,
-                    _ if time.is_some() => false,
-                    _ => {
-                        let later = &all[seq as usize..];
-                        met.is_some_and(|turn| turn.halt.is_none())
-                            || copy
-                                .unfinished
-                                .get(&named)
-                                .is_some_and(|it| runs_in(later, &copy.turns[it].id))
+                    _ if !is_stored_elsewhere && time.is_some() => {
+                        seq < last_trim || named.max(behind) >= seq
                     }
+                    _ if is_original_s() => true,
+                    _ if !is_stored_elsewhere => false,
+                    _ if own.is_none_or(|own| met.is_some_and(|met| met.id == own.id)) => true,
+                    _ => return Some(Err(UnclearSkip(seq))),
                 };
                 if is_copied {
                     found.through = seq;
@@ -106,7 +121,7 @@ impl Original {
             original.apply(&moved(message, start)?);
             copy.apply(message);
         }
-        copy.summary.original
+        copy.summary.original.map(Ok)
     }
 }
 

@@ -1,6 +1,7 @@
 use proptest::prelude::*;
 use serde_json::{Value, json};
 
+use super::original::UnclearSkip;
 use super::*;
 use crate::json::Object;
 
@@ -106,6 +107,10 @@ fn an_unchecked_message_interrupts_and_ends_at_once_until_a_record_defers_that()
 /// A conversation of life 1 whose first three records are trimmed, copied at time 1,000 into a channel of this life.
 /// Each of the turns `a` to `e` is at its place in the alphabet, and `trim` is behind them. Gives the failed turns.
 fn failed_in_copy(life: u64, later: &[Value]) -> Vec<String> {
+    try_copy(life, later).unwrap()
+}
+
+fn try_copy(life: u64, later: &[Value]) -> Result<Vec<String>, UnclearSkip> {
     let mut start = replay(["wake"; 3].map(|kind| json!({"type": kind}))).cut();
     start.behind = Some(8);
     let asked = ["a", "b", "c", "d", "e"].map(|id| json!({"type": "message", "id": id}).to_string());
@@ -117,16 +122,18 @@ fn failed_in_copy(life: u64, later: &[Value]) -> Vec<String> {
         ..message(seq, it)
     }));
     let mut copy = Transcript::new(life);
-    copy.summary.original = Original::find_in(&records, records.len());
+    copy.summary.original = Original::find_in(&records, records.len())?;
     records.iter().for_each(|record| drop(copy.apply(record)));
-    copy.turns.values().filter(|turn| turn.status == Status::Failed).map(|turn| turn.id.clone()).collect()
+    Ok(copy.turns.values().filter(|turn| turn.status == Status::Failed).map(|turn| turn.id.clone()).collect())
 }
 
 #[test]
 fn a_skip_in_a_copy_of_the_same_life_is_known_by_its_time_or_its_id() {
-    let skip = |seq: u64, time: u64| json!({"type": "skip", "seq": seq, "life": 1, "time": time});
-    assert_eq!(failed_in_copy(1, &[skip(3, 9), skip(4, 9)]), ["a"]);
-    assert_eq!(failed_in_copy(1, &[skip(4, 1_000)]), ["d"]);
+    let skip = |seq: u64, time: u64, behind: u64| json!({"type": "skip", "seq": seq, "life": 1, "time": time, "behind": behind});
+    assert_eq!(failed_in_copy(1, &[skip(3, 9, 9), skip(4, 9, 10)]), ["a"]);
+    assert_eq!(failed_in_copy(1, &[skip(4, 1_000, 6)]), ["d"]);
+    // This one was copied in the very millisecond in which it was stored.
+    assert_eq!(failed_in_copy(1, &[skip(4, 1_000, 9)]), ["a"]);
     let of_library = json!({"type": "skip", "seq": 4, "id": "a"});
     assert_eq!(failed_in_copy(1, &[of_library.clone(), of_library]), ["a"]);
 }
@@ -141,11 +148,14 @@ fn an_old_skip_is_a_copied_one_only_if_the_turn_of_its_number_has_run_since() {
 }
 
 #[test]
-#[should_panic(expected = "read as the original's")]
-fn a_copy_s_own_skip_keeps_its_turn_in_a_second_copy() {
-    let of_first_copy = |life: u64| [json!({"type": "skip", "seq": 1, "life": life, "time": 500})];
+fn a_copy_s_own_skip_keeps_its_turn_in_a_second_copy_or_that_is_refused() {
+    let of_first_copy =
+        |life: u64| [json!({"type": "skip", "seq": 1, "life": life, "time": 500, "behind": 6})];
     assert_eq!(failed_in_copy(1, &of_first_copy(2)), ["a"]);
-    assert_eq!(failed_in_copy(2, &of_first_copy(1)), ["a"], "read as the original's");
+    assert_eq!(
+        [1, 2].map(|life| try_copy(life, &of_first_copy(1))),
+        [Err(UnclearSkip(7)), Err(UnclearSkip(7))]
+    );
 }
 
 /// Mostly what real writers would store next, and sometimes nonsense.
@@ -242,7 +252,7 @@ proptest! {
                 }
                 (_, 17 | 18) => {
                     let seq = original.current().map_or(1, |turn| turn.seq) + number % 4;
-                    json!({"type": "skip", "seq": seq, "life": 1, "time": original.position.seq + 1}).to_string()
+                    json!({"type": "skip", "seq": seq, "life": 1, "time": original.position.seq + 1, "behind": original.position.seq}).to_string()
                 }
                 (_, 6 | 15) => next_record(&original, kind, number % 5),
                 (_, 16) => next_record(&original, kind, number + 100),
@@ -254,7 +264,7 @@ proptest! {
         let kept = records.drain(original.first() as usize - 1..).zip(1..);
         let records = Vec::from_iter(kept.map(|(it, seq)| Message { position: Some(Position::new(life, seq)), time: it.time + 1_000, ..it }));
         let mut copy = Transcript::new(life);
-        copy.summary.original = Original::find_in(&records, records.len());
+        copy.summary.original = Original::find_in(&records, records.len()).unwrap();
         records.iter().for_each(|record| drop(copy.apply(record)));
         let shown = |it: &Transcript, lag: u64| {
             Vec::from_iter(it.turns.values().map(|it| (it.id.clone(), it.status, it.halt, it.ended_at.map(|time| time - lag))))

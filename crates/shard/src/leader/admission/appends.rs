@@ -58,7 +58,11 @@ pub fn encode_skip(
 ) -> Vec<u8> {
     // A copy of the record is stored at another time, and so shows that it names a position of another channel.
     let (Position { life, seq }, time) = (message, cx.time());
-    let body = format!(r#"{{"type":"skip","seq":{seq},"life":{life},"time":{time}}}"#).into();
+    // The record gets a higher `seq` than this, unless it is in a copy that lacks the trimmed records.
+    let slot = cx.state.table.peek(key).filter(|&slot| cx.state.table.is_loaded(slot));
+    let behind = slot.map_or(seq, |slot| cx.state.record(slot).last);
+    let body =
+        format!(r#"{{"type":"skip","seq":{seq},"life":{life},"time":{time},"behind":{behind}}}"#).into();
     let append = wire::Append {
         messages: Vec::from_iter(leaves_record.then(|| wire::Send { body, headers: Vec::new() })),
         expected_generation,
