@@ -326,3 +326,4 @@ When you add an entry, add one line for it to the list where it belongs.
 - [3695](3695-a-pledge-was-shown-as-an-excuse.md) A test killed a node whose excuse was only pledged, because one gauge answered two questions.
 - [3780](3780-the-audit-log.md) The audit log goes to standard output, from where rights are checked, and counts what it drops.
 - [3700](3700-what-a-gap-still-destroyed.md) A restore is a gap, a gap puts off a turn's timeout and keeps `active_at`, and it begins at the last saved time.
+- [3781](3781-an-identity-provider-s-tokens.md) A provider's keys are fetched and kept, roles replace a token's own grants, and a token sees only its topics.

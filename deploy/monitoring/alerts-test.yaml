@@ -274,6 +274,18 @@ tests:
           - exp_labels: { severity: critical, instance: a }
             exp_annotations: { summary: "a has dropped lines of its audit log" }
 
+  - name: an identity provider's long outage is told of
+    interval: 1m
+    input_series:
+      - { series: 'runnel_token_keys_age_seconds{instance="a"}', values: 0+60x12 }
+    alert_rule_test:
+      - { alertname: RunnelTokenKeysStale, eval_time: 9m }
+      - alertname: RunnelTokenKeysStale
+        eval_time: 12m
+        exp_alerts:
+          - exp_labels: { severity: critical, instance: a }
+            exp_annotations: { summary: "a can't fetch the identity provider's keys" }
+
   - name: damage is told though it is repaired
     interval: 1m
     input_series:

@@ -150,6 +150,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} can't use its {{ $labels.file }} file"
 
+      # The node will refuse all tokens when its --token-keys-grace is over.
+      - alert: RunnelTokenKeysStale
+        expr: runnel_token_keys_age_seconds > 600
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} can't fetch the identity provider's keys"
+
       # An administrator has done something of which the audit log has only a count.
       - alert: RunnelAuditLinesDropped
         expr: increase(runnel_audit_dropped_lines_total[15m]) > 0

@@ -95,6 +95,7 @@ SUITES = [
     waiting("unit", f"{CARGO_TEST} $(scripts/testing/unit-targets)"),
     waiting("go", f"clients/go/test -parallel {min(SOME, 4)}", "go-build", clusters=4),
     waiting("compat", "tests/compat/test", system=("javac",)),
+    waiting("identity", "tests/identity/test"),
     waiting("packaging", "deploy/packaging/test", "typescript-build", "python-env", "go-build"),
     waiting("adapters", "clients/python/test-adapters", "python-env", "adapters-env"),
     waiting(

@@ -12,7 +12,8 @@ import { pipeline } from "node:stream";
 import { fileURLToPath } from "node:url";
 import { promisify } from "node:util";
 
-const PROGRAM = process.env.RUNNEL || fileURLToPath(new URL("../../target/debug/runnel", import.meta.url));
+export const PROGRAM =
+  process.env.RUNNEL || fileURLToPath(new URL("../../target/debug/runnel", import.meta.url));
 const NODES = [1, 2, 3];
 /** Well under the time after which a node closes a connection that is not in use. */
 const IDLE_MS = 4_000;
@@ -27,7 +28,7 @@ const unusedPorts = [];
  * The blocks lie below the ports of outgoing connections, so that a node can restart on its own port,
  * and above 10080, to which `fetch` refuses to connect.
  */
-async function freeAddress() {
+export async function freeAddress() {
   for (;;) {
     const port = unusedPorts.shift();
     if (port === undefined) {

@@ -11,7 +11,9 @@ use serde_json::Value;
 use crate::{Action, EVERY_TOPIC, Grant, Names, Quota};
 
 /// Each call is compared with each of them.
-const MAX_GRANTS: usize = 64;
+pub const MAX_GRANTS: usize = 64;
+/// In the `prefix` of a role's grant, this stands for the token's subject.
+const SUBJECT: &str = "{sub}";
 /// As seconds this is in the year 5138, and as milliseconds in 1973. So an `exp` above it is in the wrong unit.
 const MAX_EXP: f64 = 1e11;
 
@@ -68,7 +70,7 @@ impl From<QuotaClaim> for Quota {
     }
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Claim {
     #[serde(with = "ActionName")]
@@ -88,7 +90,11 @@ pub struct Claim {
 
 /// Whether a grant may give this as its `prefix`, and need not call it `starts_with`.
 pub fn ends_with_separator(prefix: &str) -> bool {
-    prefix.ends_with(|last: char| last.is_ascii() && !last.is_alphanumeric())
+    prefix.ends_with(is_separator)
+}
+
+fn is_separator(character: char) -> bool {
+    character.is_ascii() && !character.is_alphanumeric()
 }
 
 fn present<'de, D: Deserializer<'de>, T: Deserialize<'de>>(deserializer: D) -> Result<Option<T>, D::Error> {
@@ -125,14 +131,22 @@ impl From<&Grant> for Claim {
 }
 
 impl Claims {
+    /// The grants of a token that carries its own.
     pub fn grants(&self) -> Result<Vec<Grant>, String> {
+        if self.runnel.is_empty() {
+            return Err(format!("it must have 1 to {MAX_GRANTS} grants"));
+        }
+        self.grants_if_any()
+    }
+
+    pub fn grants_if_any(&self) -> Result<Vec<Grant>, String> {
         if self.sub.is_empty() || self.sub.len() > MAX_NAME_BYTES {
             return Err(format!("its subject must have 1 to {MAX_NAME_BYTES} bytes"));
         }
         if self.exp.as_f64().is_none_or(|exp| exp >= MAX_EXP) {
             return Err("its `exp` lies thousands of years ahead; give it in seconds since 1970".into());
         }
-        if !(1..=MAX_GRANTS).contains(&self.runnel.len()) {
+        if self.runnel.len() > MAX_GRANTS {
             return Err(format!("it must have 1 to {MAX_GRANTS} grants"));
         }
         self.runnel.iter().map(Claim::grant).collect()
@@ -140,6 +154,30 @@ impl Claims {
 }
 
 impl Claim {
+    /// Checks a grant in the file of roles.
+    pub fn check_in_role(&self) -> Result<(), String> {
+        let (before, after) =
+            self.prefix.as_deref().and_then(|it| it.split_once(SUBJECT)).unwrap_or(("", "/"));
+        let names = [&self.starts_with, &self.channel].into_iter().flatten().map(String::as_str);
+        let is_delimited = after.starts_with(is_separator);
+        if !is_delimited || names.chain([before, after]).any(|name| name.contains(['{', '}'])) {
+            return Err(format!(
+                "braces are only for {SUBJECT}, once in a `prefix`, with a separator such as `/` after it"
+            ));
+        }
+        self.grant().map(drop)
+    }
+
+    /// A role's grant for one subject. There is none if the subject has the separator in it, since `alice/x` would then get
+    /// a part of what is `alice`'s.
+    pub fn for_subject(&self, subject: &str) -> Option<Claim> {
+        let Some((before, after)) = self.prefix.as_deref().and_then(|it| it.split_once(SUBJECT)) else {
+            return Some(self.clone());
+        };
+        let is_safe = !subject.contains(after.chars().next()?);
+        is_safe.then(|| Claim { prefix: Some([before, subject, after].concat()), ..self.clone() })
+    }
+
     fn grant(&self) -> Result<Grant, String> {
         if self.topic != EVERY_TOPIC {
             name::check_label("topic", self.topic.as_bytes()).map_err(|error| error.message)?;

@@ -36,13 +36,18 @@ impl KeySet {
     pub fn parse(text: &[u8]) -> Result<KeySet, Problem> {
         let (text, ..) = encoding_rs::UTF_8.decode(text);
         // The parser's own words could quote a private key that was put here by mistake.
-        let set: KeySet = serde_json::from_str(&text).map_err(|error| {
+        let mut set: KeySet = serde_json::from_str(&text).map_err(|error| {
             Problem(format!(
                 "it is not a JSON Web Key Set (line {}, column {})",
                 error.line(),
                 error.column()
             ))
         })?;
+        // Some serializers write the members that are not set.
+        set.keys
+            .iter_mut()
+            .filter_map(Value::as_object_mut)
+            .for_each(|key| key.retain(|_, it| !it.is_null()));
         match set.keys.iter().position(|key| SECRETS.iter().any(|secret| key.get(secret).is_some())) {
             None => Ok(set),
             Some(at) => Err(Problem(format!(

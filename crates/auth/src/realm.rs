@@ -5,6 +5,7 @@
 
 use serde_json::Value;
 
+use crate::Problem;
 use crate::claims::Claims;
 
 /// What an `aud` must include on a node that has been given no audience.
@@ -20,6 +21,17 @@ pub struct Realm {
 }
 
 impl Realm {
+    /// For an identity provider's tokens, which must name both their issuer and their audience.
+    pub fn of_provider(mut self) -> Result<Realm, Problem> {
+        if self.issuers.is_empty() {
+            return Err("an identity provider's tokens need --token-issuer: give the `issuer` of its OpenID configuration".into());
+        }
+        if self.audiences.is_empty() {
+            self.audiences.push(DEFAULT_AUDIENCE.into());
+        }
+        Ok(self)
+    }
+
     pub(crate) fn check(&self, claims: &Claims) -> Result<(), &'static str> {
         if !self.issuers.is_empty() && !self.issuers.iter().any(|issuer| claims.iss == *issuer) {
             return Err("its `iss` is missing, or not among this node's --token-issuer");

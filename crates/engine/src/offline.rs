@@ -272,6 +272,7 @@ pub fn refound(before: &Cluster, id: u64, founders: Vec<Member>, highest: u64, n
         diffs_from: cluster.diffs_from,
         removals: cluster.removals,
         has_earlier_topics: cluster.has_earlier_topics,
+        hides_topics: false,
     }
 }
 

@@ -10,6 +10,7 @@ use axum::http::{HeaderMap, HeaderValue, StatusCode, header};
 use axum::middleware::Next;
 use axum::response::Response;
 use runnel_auth::{Action, Scope};
+use runnel_client::Code;
 use runnel_node::audit::Act;
 use tokio::sync::Semaphore;
 
@@ -66,8 +67,10 @@ pub async fn check_admin(
     }
     let address = request.extensions().get::<Arc<Exchange>>().expect("the listener adds it").address;
     audit::report_admin_route(&config, (subject.as_deref(), address), request.uri(), verdict.as_ref().err());
-    let status = if subject.is_some() { StatusCode::FORBIDDEN } else { StatusCode::UNAUTHORIZED };
-    verdict.map_err(|error| Problem::new(status, error.message))?;
+    verdict.map_err(|error| match error.code() {
+        Code::TokenExpired => Problem::new(StatusCode::UNAUTHORIZED, error.message),
+        _ => error.into(),
+    })?;
     request.extensions_mut().insert(Operator { subject, address, config });
     Ok(next.run(request).await)
 }

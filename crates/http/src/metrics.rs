@@ -255,6 +255,11 @@ impl Collector for Scrape {
             "Signing keys in the file that it can't use.",
             self.key_file.skipped_keys as f64,
         )?;
+        page.gauge(
+            "token_keys_age_seconds",
+            "How long ago the identity provider's keys were fetched. 0 for a file.",
+            self.key_file.age.as_secs_f64(),
+        )?;
         let left = self.certificate_time_left.map_or(f64::INFINITY, |left| left.as_secs_f64());
         page.gauge(
             "certificate_left_seconds",

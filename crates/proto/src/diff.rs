@@ -95,7 +95,7 @@ impl Cluster {
     }
 
     /// All that every difference has in full.
-    fn head(&self) -> Cluster {
+    pub(crate) fn head(&self) -> Cluster {
         Cluster {
             replaced_ids: self.replaced_ids.clone(),
             replaced_epochs: self.replaced_epochs.clone(),
@@ -112,11 +112,12 @@ impl Cluster {
         }
     }
 
-    /// Whether a difference leads from this description to a newer one.
+    /// Whether a difference leads from this description to a newer one, or to the same as another token sees it.
     pub fn can_apply(&self, diff: &ClusterDiff) -> bool {
         diff.changed.as_ref().is_some_and(|changed| {
             (changed.id, changed.epoch) == (self.id, self.epoch)
-                && (diff.base_version..changed.version).contains(&self.version)
+                && ((diff.base_version..changed.version).contains(&self.version)
+                    || changed.hides_topics && changed.version == self.version)
         })
     }
 
@@ -125,9 +126,13 @@ impl Cluster {
         let Some(changed) = diff.changed.as_ref().filter(|_| self.can_apply(diff)) else { return false };
         // An earlier release stamped nothing, so this copy may know less of the past than the sender's.
         let (version, oldest_base) = (self.version, self.oldest_base());
-        let Cluster { members, shards, topics, removals, shard_places, topic_index, .. } =
+        let Cluster { members, shards, topics, removals, shard_places, topic_index, hides_topics, .. } =
             std::mem::take(self);
         *self = Cluster { members, shards, topics, removals, shard_places, topic_index, ..changed.head() };
+        self.hides_topics |= hides_topics;
+        if changed.hides_topics {
+            self.set_topics(Vec::new());
+        }
 
         // A name that has been deleted may be a changed topic's.
         for removal in changed.removals.iter().filter(|removal| removal.version > version) {

@@ -61,7 +61,7 @@ pub struct Grants {
     pub subject: String,
     /// In milliseconds since the Unix epoch.
     pub expires_at: u64,
-    /// The thumbprint of the key that it rests on.
+    /// The thumbprints of the key and of any roles that it rests on, with spaces between them.
     pub key: String,
     pub all: Vec<Grant>,
     pub quota: Quota,
@@ -134,6 +134,11 @@ impl Grants {
     #[inline]
     pub fn is_unlimited(&self) -> bool {
         self.allows(Action::Admin, Scope::Cluster) && self.quota == Quota::default()
+    }
+
+    /// Whether all that they rest on is among these thumbprints.
+    pub fn rest_on(&self, thumbprints: &[String]) -> bool {
+        self.key.split(' ').all(|needed| thumbprints.iter().any(|it| it == needed))
     }
 
     /// Whether these allow all that the others do.

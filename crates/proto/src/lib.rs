@@ -20,6 +20,7 @@ pub mod timing;
 mod topics;
 pub mod varint;
 pub mod versions;
+mod visibility;
 
 /// The messages of `proto/*.proto`.
 #[allow(clippy::large_enum_variant, clippy::doc_lazy_continuation)]

@@ -15,6 +15,7 @@ mod log;
 mod memory;
 mod migrate;
 mod output;
+mod provider;
 mod quota;
 mod serve;
 mod token;

@@ -14,7 +14,7 @@ use std::{env, fs};
 use anyhow::{Context, Result};
 use bytesize::ByteSize;
 use clap::builder::{BoolishValueParser, TypedValueParser};
-use runnel_auth::{Realm, Verifier};
+use runnel_auth::{KeySource, Realm, Verifier};
 use runnel_client::{Client, Tls};
 use runnel_model::config::PerConnection;
 use runnel_node::Limits;
@@ -25,10 +25,11 @@ use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 use tracing_subscriber::filter::{EnvFilter, filter_fn};
 use tracing_subscriber::prelude::*;
 
-use crate::memory;
+use crate::{memory, provider};
 
 pub const DEFAULT_LISTEN: &str = "127.0.0.1:7400";
 pub const DEFAULT_HTTP_CONNECTIONS: u32 = 50_000;
+const NO_FOLDER: &str = "a node needs a folder: give --data DIR, RUNNEL_DATA, or `data` in the --config file";
 /// At `info` the index's library reports every checkpoint.
 const DEFAULT_LOG: &str = "info,lsm_tree=warn";
 /// Asked for where the system sets no ceiling, since macOS refuses "unlimited".
@@ -152,11 +153,21 @@ pub struct Settings {
     // This limits each client to the rights in its token. The gain was not measured. Verifying a token costs
     // 45 to 117 µs, and checking a send 13 to 403 ns (journal 123). It is off because it needs keys that only
     // the operator can supply. Turn it on for every node that listens beyond loopback.
-    /// Let in only clients with an access token that one of these keys has signed. Read again when it changes
-    #[arg(long, env = "RUNNEL_TOKEN_KEYS", value_name = "FILE", value_parser = any_path, help_heading = "Security")]
+    /// Let in only clients with an access token that one of these keys has signed: a file, which is read again when it
+    /// changes, or the https:// address of an identity provider's key set
+    #[arg(long, env = "RUNNEL_TOKEN_KEYS", value_name = "FILE|URL", value_parser = any_path, help_heading = "Security")]
     pub token_keys: Option<PathBuf>,
+    /// For how long a provider's keys stay in force while they can't be fetched [default: 24h]
+    #[arg(long, env = "RUNNEL_TOKEN_KEYS_GRACE", value_name = "DURATION", help_heading = "Security")]
+    #[arg(value_parser = crate::units::parse_finite_duration)]
+    #[serde(serialize_with = "humantime_serde::serialize", skip_serializing_if = "Option::is_none")]
+    #[serde(deserialize_with = "crate::units::finite_duration_in_file")]
+    pub token_keys_grace: Option<Duration>,
+    /// A TOML file that gives grants to tokens by their groups and scopes. Their own `runnel` claim is then ignored
+    #[arg(long, env = "RUNNEL_TOKEN_ROLES", value_name = "FILE", value_parser = any_path, help_heading = "Security")]
+    pub token_roles: Option<PathBuf>,
     // These keep out tokens that the same keys have signed for another cluster. They are off because only the operator
-    // knows the names. Turn them on if the keys sign anything else, as an identity provider's do (journal 1363).
+    // knows the names. Turn them on if the keys sign anything else (journal 1363). With a provider's address or roles they are on.
     /// Take only tokens whose `iss` is one of these
     #[arg(
         long,
@@ -167,7 +178,7 @@ pub struct Settings {
         help_heading = "Security"
     )]
     pub token_issuer: Vec<String>,
-    /// Take only tokens whose `aud` includes one of these [default: no `aud`, or `runnel`]
+    /// Take only tokens whose `aud` includes one of these [default: `runnel`; with keys in a file and no roles, also no `aud`]
     #[arg(
         long,
         env = "RUNNEL_TOKEN_AUDIENCE",
@@ -246,9 +257,12 @@ impl Settings {
             &mut settings.tls_cert,
             &mut settings.tls_key,
             &mut settings.tls_ca,
-            &mut settings.token_keys,
+            &mut settings.token_roles,
         ] {
             *path = path.take().map(|path| file.with_file_name("").join(path));
+        }
+        if let Some(keys) = settings.token_keys.as_mut().filter(|keys| provider::address(keys).is_none()) {
+            *keys = file.with_file_name("").join(&keys);
         }
         if let Some(log) = settings.audit_log.as_mut().filter(|log| crate::audit::is_file(log)) {
             *log = file.with_file_name("").join(&log);
@@ -282,13 +296,31 @@ impl Settings {
     }
 
     fn verifier(&self) -> Result<Option<Arc<Verifier>>> {
-        let file = self.token_keys.as_ref().filter(|path| !path.as_os_str().is_empty());
+        let [keys, roles] = [&self.token_keys, &self.token_roles]
+            .map(|path| path.clone().filter(|path| !path.as_os_str().is_empty()));
         let given = |names: &[String]| names.iter().filter(|name| !name.is_empty()).cloned().collect();
-        let realm = Realm { issuers: given(&self.token_issuer), audiences: given(&self.token_audience) };
-        let is_open = realm.issuers.is_empty() && realm.audiences.is_empty();
-        anyhow::ensure!(file.is_some() || is_open, "--token-issuer and --token-audience need --token-keys");
-        let verifier = file.map(Verifier::open).transpose().context("reading --token-keys")?;
-        Ok(verifier.map(|verifier| Arc::new(verifier.within(realm))))
+        let mut realm = Realm { issuers: given(&self.token_issuer), audiences: given(&self.token_audience) };
+        let Some(keys) = keys else {
+            let is_open = realm.issuers.is_empty() && realm.audiences.is_empty();
+            anyhow::ensure!(is_open, "--token-issuer and --token-audience need --token-keys");
+            anyhow::ensure!(roles.is_none(), "--token-roles needs --token-keys");
+            return Ok(None);
+        };
+        let address = provider::address(&keys);
+        if address.is_some() || roles.is_some() {
+            realm = realm.of_provider()?;
+        }
+        let source = match address {
+            Some(address) => {
+                let grace = self.token_keys_grace.unwrap_or(provider::DEFAULT_GRACE);
+                let published = provider::follow(address, grace, self.data.as_ref().context(NO_FOLDER)?);
+                KeySource::Provider(published.context("fetching --token-keys")?)
+            }
+            None => KeySource::File(keys),
+        };
+        let flags = if roles.is_some() { "--token-keys and --token-roles" } else { "--token-keys" };
+        let verifier = Verifier::new(source, roles).with_context(|| format!("reading {flags}"))?;
+        Ok(Some(Arc::new(verifier.within(realm))))
     }
 
     fn per_connection(&self) -> PerConnection {
@@ -338,6 +370,7 @@ impl Settings {
             &mut self.tls_key,
             &mut self.tls_ca,
             &mut self.token_keys,
+            &mut self.token_roles,
             &mut self.audit_log,
         ] {
             path.take_if(|path| path.as_os_str().is_empty());
@@ -376,6 +409,8 @@ impl Settings {
             tls_ca: self.tls_ca.or(fallback.tls_ca),
             tls_node_name: self.tls_node_name.or(fallback.tls_node_name),
             token_keys: self.token_keys.or(fallback.token_keys),
+            token_keys_grace: self.token_keys_grace.or(fallback.token_keys_grace),
+            token_roles: self.token_roles.or(fallback.token_roles),
             audit_log: self.audit_log.or(fallback.audit_log),
             token_issuer: if self.token_issuer.iter().all(String::is_empty) {
                 fallback.token_issuer
@@ -496,9 +531,7 @@ fn configure(settings: Settings) -> Result<runnel_node::Config> {
         audit_log: None,
         per_connection: settings.per_connection(),
         listen: settings.listen.unwrap_or_else(|| DEFAULT_LISTEN.into()),
-        data: settings
-            .data
-            .context("a node needs a folder: give --data DIR, RUNNEL_DATA, or `data` in the --config file")?,
+        data: settings.data.context(NO_FOLDER)?,
         advertise: settings.advertise.filter(is_given),
         peers: settings.peers.into_iter().filter(is_given).collect(),
         join: settings.join.into_iter().filter(is_given).collect(),

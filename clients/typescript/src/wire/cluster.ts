@@ -33,6 +33,7 @@ export interface Cluster {
   hasEarlierTopics: boolean;
   activeFormat: number;
   requiredFormat: number;
+  hidesTopics: boolean;
 }
 
 export interface Removal {
@@ -358,6 +359,7 @@ function createBaseCluster(): Cluster {
     hasEarlierTopics: false,
     activeFormat: 0,
     requiredFormat: 0,
+    hidesTopics: false,
   };
 }
 
@@ -501,6 +503,9 @@ export const Cluster: MessageFns<Cluster> = {
     }
     if (message.requiredFormat !== 0) {
       writer.uint32(416).uint32(message.requiredFormat);
+    }
+    if (message.hidesTopics !== false) {
+      writer.uint32(30240).bool(message.hidesTopics);
     }
     return writer;
   },
@@ -780,6 +785,14 @@ export const Cluster: MessageFns<Cluster> = {
             }
 
             message.requiredFormat = reader.uint32();
+            continue;
+          }
+          case 3780: {
+            if (tag !== 30240) {
+              break;
+            }
+
+            message.hidesTopics = reader.bool();
             continue;
           }
         }

@@ -435,6 +435,7 @@ export interface Hello {
   relayedBy: number[];
   relayedFor: string[];
   takesDiffs: boolean;
+  lacksTopics: boolean;
 }
 
 export interface Welcome {
@@ -2085,6 +2086,7 @@ function createBaseHello(): Hello {
     relayedBy: [],
     relayedFor: [],
     takesDiffs: false,
+    lacksTopics: false,
   };
 }
 
@@ -2141,6 +2143,9 @@ export const Hello: MessageFns<Hello> = {
     }
     if (message.takesDiffs !== false) {
       writer.uint32(15040).bool(message.takesDiffs);
+    }
+    if (message.lacksTopics !== false) {
+      writer.uint32(30240).bool(message.lacksTopics);
     }
     return writer;
   },
@@ -2262,6 +2267,14 @@ export const Hello: MessageFns<Hello> = {
             }
 
             message.takesDiffs = reader.bool();
+            continue;
+          }
+          case 3780: {
+            if (tag !== 30240) {
+              break;
+            }
+
+            message.lacksTopics = reader.bool();
             continue;
           }
         }

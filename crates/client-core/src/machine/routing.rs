@@ -54,7 +54,11 @@ impl Machine {
     }
 
     pub(super) fn learn_cluster(&mut self, now: Instant, cluster: Arc<Cluster>) {
-        if self.cluster.as_ref().is_some_and(|known| known.version >= cluster.version) {
+        if self
+            .cluster
+            .as_ref()
+            .is_some_and(|known| known.version >= cluster.version && !cluster.is_other_view_of(known))
+        {
             return;
         }
         let used = self.sessions.iter().filter_map(|(shard, _)| cluster.shard(shard));

@@ -41,6 +41,7 @@ impl Machine {
                 .unwrap_or(0),
             cluster_version: self.cluster.as_ref().map_or(0, |cluster| cluster.version),
             takes_diffs: true,
+            lacks_topics: self.cluster.as_ref().is_some_and(|cluster| cluster.hides_topics),
             access_token: token.0.clone(),
             relay_to: match connection.target {
                 Target::Node(node) if connection.is_relayed => node.0,

@@ -142,15 +142,31 @@ impl Node {
         let connection =
             self.workers.local_mut().clients.all.get_mut(&id).filter(|connection| !connection.closing);
         let Some(verifying) = connection.and_then(|connection| connection.verifying.take()) else { return };
-        let verdict =
-            verdict.and_then(|verified| match self.time_for_tokens() < verified.grants.expires_at {
-                true => Ok(verified),
-                false => Err(Code::TokenExpired.into()),
-            });
+        let mut refused = None;
+        let verdict = verdict.and_then(|verified| {
+            let error = match &verified.grants {
+                grants if self.time_for_tokens() >= grants.expires_at => Code::TokenExpired.into(),
+                grants if grants.all.is_empty() => Error::new(
+                    Code::Unauthenticated,
+                    "no role in the node's --token-roles grants the access token anything",
+                ),
+                _ => return Ok(verified),
+            };
+            refused = Some(verified.grants);
+            Err(error)
+        });
         self.workers.local_mut().clients.refused_tokens += u64::from(verdict.is_err());
-        if let Some(error) = verdict.as_ref().err().filter(|error| error.code() != Code::Overloaded) {
+        if let Some(error) = verdict
+            .as_ref()
+            .err()
+            .filter(|error| !matches!(error.code(), Code::Overloaded | Code::Unavailable))
+        {
             let call = if matches!(*verifying, Verifying::Hello { .. }) { "connect" } else { "renew" };
-            self.workers.local().clients.all[&id].report(Act::new(call, Purpose::Read), Some(error));
+            let connection = &self.workers.local().clients.all[&id];
+            if let Some(trail) = connection.shared.trail.get() {
+                let grants = connection.grants.as_deref().or(refused.as_ref());
+                trail.report(grants, Act::new(call, Purpose::Read), Some(error));
+            }
         }
         let result = match *verifying {
             Verifying::Hello { hello, early, .. } => {
@@ -183,12 +199,15 @@ impl Node {
         let connection =
             self.workers.local_mut().clients.all.get_mut(&id).expect("the caller has just seen it");
         let present = connection.grants.as_mut().expect("only a token is renewed");
+        let mut sees_more = false;
         let refused = match verdict.map(|verified| verified.grants) {
             Ok(new) if new.subject != present.subject || !new.include(present) => {
                 let why = "the new access token has another subject or fewer rights; connect again with it";
                 return Err(Error::new(Code::Unavailable, why));
             }
             Ok(new) => {
+                let is_named = |topic: &String| present.all.iter().any(|it| it.topic == *topic);
+                sees_more = present.hides_topics() && !new.all.iter().all(|it| is_named(&it.topic));
                 *present = Arc::new(new);
                 None
             }
@@ -196,6 +215,9 @@ impl Node {
         };
         let expires_at = present.expires_at;
         self.workers.mirror_connection(id);
+        if sees_more {
+            self.context().describe_since(id, 0);
+        }
         let expires_in = self.watch_expiry(expires_at);
         self.workers.local_mut().clients.send(id, event::Kind::Renewed(Renewed { expires_in, refused }));
         Ok(())
@@ -225,10 +247,13 @@ impl Node {
         }
     }
 
-    /// The keys have changed to those with these thumbprints. No verdict that rests on another may follow.
+    /// The keys and roles have changed to those with these thumbprints. No verdict that rests on another may follow.
     pub fn handle_keys(&mut self, keys: &[String]) {
-        let why = Error::new(Code::Unauthenticated, "the access token's key has been withdrawn");
-        self.dismiss_where(|grants| !keys.contains(&grants.key), &why);
+        let why = Error::new(
+            Code::Unauthenticated,
+            "the access token's key has been withdrawn, or one of its roles has changed",
+        );
+        self.dismiss_where(|grants| !grants.rest_on(keys), &why);
     }
 
     fn dismiss_where(&mut self, is_void: impl Fn(&Grants) -> bool, why: &Error) {

@@ -291,10 +291,16 @@ impl Node {
         let expires_in = grants.as_ref().map_or(0, |grants| self.watch_expiry(grants.expires_at));
         let cluster = &self.view.cluster;
         check_cluster(&hello, cluster)?;
+        // What the client has of this version may have been given to another token.
+        let hides_topics = grants.as_ref().is_some_and(Grants::hides_topics);
+        let is_current = hello.cluster_version == cluster.version;
+        let needs_topics = is_current && hides_topics && hello.takes_diffs;
+        let needs_all =
+            hello.cluster_version < cluster.version || is_current && hello.lacks_topics && !hides_topics;
         let welcome = Welcome {
             expires_in,
             node: self.view.node.0,
-            cluster: (hello.cluster_version < cluster.version).then(|| cluster.clone()),
+            cluster: needs_all.then(|| cluster.seen_by(grants.as_ref())),
             routes: self.workers.shards().map(Shard::route).filter(|route| route.leader != 0).collect(),
         };
         if let Some(connection) = self.workers.local_mut().clients.all.get_mut(&id) {
@@ -315,6 +321,9 @@ impl Node {
             }
         }
         self.workers.local_mut().clients.send(id, event::Kind::Welcome(welcome));
+        if needs_topics {
+            self.context().describe_since(id, hello.cluster_version);
+        }
         self.workers.mirror_connection(id);
         Ok(())
     }

@@ -73,6 +73,8 @@ struct Verified {
     newer: HashMap<Box<str>, Arc<Grants>>,
     older: HashMap<Box<str>, Arc<Grants>>,
     newer_bytes: usize,
+    /// The verifier's [edition](Verifier::edition) that gave all of these.
+    edition: u64,
 }
 
 impl Tokens {
@@ -82,10 +84,13 @@ impl Tokens {
 
     pub async fn admit(&self, token: &str) -> Result<Caller, Error> {
         let Some(keys) = &self.keys else { return Ok(Caller(None)) };
-        let known = || self.verified.lock().get(token);
+        let edition = keys.edition();
+        let known = || self.verified.lock().of_edition(edition)?.get(token);
         let verify = || -> Result<_, Error> {
             let grants = Arc::new(keys.verify(token)?);
-            self.verified.lock().insert(token.into(), grants.clone());
+            if let Some(verified) = self.verified.lock().of_edition(edition) {
+                verified.insert(token.into(), grants.clone());
+            }
             Ok(grants)
         };
         let grants = match known() {
@@ -98,6 +103,14 @@ impl Tokens {
 }
 
 impl Verified {
+    /// Forgets the grants of earlier keys and roles. Gives nothing if it has those of later ones.
+    fn of_edition(&mut self, edition: u64) -> Option<&mut Verified> {
+        if self.edition < edition {
+            *self = Verified { edition, ..Verified::default() };
+        }
+        (self.edition == edition).then_some(self)
+    }
+
     fn get(&mut self, token: &str) -> Option<Arc<Grants>> {
         if let Some(grants) = self.newer.get(token) {
             return Some(grants.clone());

@@ -42,6 +42,10 @@ pub async fn purge(client: &Client, args: Args, connection: &Connection) -> Resu
         return Err(Failure::Refused(Error::new(Code::BadRequest, message)).into());
     }
     let cluster = client.describe().await?;
+    if args.topics.is_empty() && cluster.hides_topics {
+        let message = "the access token is not for all topics; name those to purge with --topic";
+        return Err(Failure::Refused(Error::new(Code::Forbidden, message)).into());
+    }
     if let Some(unknown) = args.topics.iter().find(|name| cluster.topic(name.as_bytes()).is_none()) {
         let message = format!("there is no topic {unknown:?}; see `runnel topic list`");
         return Err(Failure::Refused(Error::new(Code::UnknownTopic, message)).into());

@@ -99,4 +99,5 @@ mod tokens;
 mod topics;
 mod upgrades;
 mod versions;
+mod visible_topics;
 mod workers;

@@ -121,13 +121,20 @@ impl Context<'_> {
             && let known = connection.shared.raise_cluster_version(cluster.version)
             && known < cluster.version
         {
-            let diff = connection.shared.takes_diffs().then(|| cluster.diff_since(known)).flatten();
-            let event = match diff {
-                Some(diff) => event::Kind::ClusterDiff(diff.into()),
-                None => event::Kind::Cluster(cluster.clone()),
-            };
-            self.local.clients.send(id, event);
+            self.describe_since(id, known);
         }
+    }
+
+    /// Sends a client what its token may see of the changes since a version. Version 0 gives the whole description.
+    pub fn describe_since(&mut self, id: ConnectionId, known: u64) {
+        let Some(connection) = self.local.clients.all.get(&id) else { return };
+        let (cluster, grants) = (&self.view.cluster, connection.grants.as_deref());
+        let diff = connection.shared.takes_diffs().then(|| cluster.diff_seen_by(known, grants)).flatten();
+        let event = match diff {
+            Some(diff) => event::Kind::ClusterDiff(diff.into()),
+            None => event::Kind::Cluster(cluster.seen_by(grants)),
+        };
+        self.local.clients.send(id, event);
     }
 
     /// Counts against a connection's questions.

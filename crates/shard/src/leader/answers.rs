@@ -147,7 +147,8 @@ impl Leading<'_> {
             }
             Query::Inspect(reply_to, slot) => self.inspect(reply_to, slot),
             Query::Describe(reply_to) => {
-                let cluster = confirmed_description(&self.cx);
+                let grants = self.cx.local.clients.all.get(&connection).and_then(|it| it.grants.as_deref());
+                let cluster = confirmed_description(&self.cx).seen_by(grants);
                 self.cx.answer(reply_to.connection, reply_to.number, answer::Kind::Cluster(cluster));
             }
             Query::Refusal(reply_to, error) => self.cx.refuse(reply_to.connection, reply_to.number, error),

@@ -7,7 +7,7 @@ from typing import ClassVar as _ClassVar, Iterable as _Iterable, Mapping as _Map
 DESCRIPTOR: _descriptor.FileDescriptor
 
 class Cluster(_message.Message):
-    __slots__ = ("id", "version", "members", "shards", "topics", "last_id", "last_node", "heal_after", "topics_version", "epoch", "replaced_ids", "replaced_epochs", "surviving_disks", "erase_within", "erase_before", "backed_up_at", "drained_zones", "shard_places", "splits_by_order_only", "founders", "bucket", "cold_after", "diffs_from", "removals", "topic_index", "has_earlier_topics", "active_format", "required_format")
+    __slots__ = ("id", "version", "members", "shards", "topics", "last_id", "last_node", "heal_after", "topics_version", "epoch", "replaced_ids", "replaced_epochs", "surviving_disks", "erase_within", "erase_before", "backed_up_at", "drained_zones", "shard_places", "splits_by_order_only", "founders", "bucket", "cold_after", "diffs_from", "removals", "topic_index", "has_earlier_topics", "active_format", "required_format", "hides_topics")
     ID_FIELD_NUMBER: _ClassVar[int]
     VERSION_FIELD_NUMBER: _ClassVar[int]
     MEMBERS_FIELD_NUMBER: _ClassVar[int]
@@ -36,6 +36,7 @@ class Cluster(_message.Message):
     HAS_EARLIER_TOPICS_FIELD_NUMBER: _ClassVar[int]
     ACTIVE_FORMAT_FIELD_NUMBER: _ClassVar[int]
     REQUIRED_FORMAT_FIELD_NUMBER: _ClassVar[int]
+    HIDES_TOPICS_FIELD_NUMBER: _ClassVar[int]
     id: int
     version: int
     members: _containers.RepeatedCompositeFieldContainer[Member]
@@ -64,7 +65,8 @@ class Cluster(_message.Message):
     has_earlier_topics: bool
     active_format: int
     required_format: int
-    def __init__(self, id: _Optional[int] = ..., version: _Optional[int] = ..., members: _Optional[_Iterable[_Union[Member, _Mapping]]] = ..., shards: _Optional[_Iterable[_Union[Shard, _Mapping]]] = ..., topics: _Optional[_Iterable[_Union[Topic, _Mapping]]] = ..., last_id: _Optional[int] = ..., last_node: _Optional[int] = ..., heal_after: _Optional[int] = ..., topics_version: _Optional[int] = ..., epoch: _Optional[int] = ..., replaced_ids: _Optional[_Iterable[int]] = ..., replaced_epochs: _Optional[_Iterable[int]] = ..., surviving_disks: _Optional[_Iterable[int]] = ..., erase_within: _Optional[int] = ..., erase_before: _Optional[int] = ..., backed_up_at: _Optional[int] = ..., drained_zones: _Optional[_Iterable[str]] = ..., shard_places: _Optional[_Iterable[int]] = ..., splits_by_order_only: bool = ..., founders: _Optional[int] = ..., bucket: _Optional[str] = ..., cold_after: _Optional[int] = ..., diffs_from: _Optional[int] = ..., removals: _Optional[_Iterable[_Union[Removal, _Mapping]]] = ..., topic_index: _Optional[_Union[TopicIndex, _Mapping]] = ..., has_earlier_topics: bool = ..., active_format: _Optional[int] = ..., required_format: _Optional[int] = ...) -> None: ...
+    hides_topics: bool
+    def __init__(self, id: _Optional[int] = ..., version: _Optional[int] = ..., members: _Optional[_Iterable[_Union[Member, _Mapping]]] = ..., shards: _Optional[_Iterable[_Union[Shard, _Mapping]]] = ..., topics: _Optional[_Iterable[_Union[Topic, _Mapping]]] = ..., last_id: _Optional[int] = ..., last_node: _Optional[int] = ..., heal_after: _Optional[int] = ..., topics_version: _Optional[int] = ..., epoch: _Optional[int] = ..., replaced_ids: _Optional[_Iterable[int]] = ..., replaced_epochs: _Optional[_Iterable[int]] = ..., surviving_disks: _Optional[_Iterable[int]] = ..., erase_within: _Optional[int] = ..., erase_before: _Optional[int] = ..., backed_up_at: _Optional[int] = ..., drained_zones: _Optional[_Iterable[str]] = ..., shard_places: _Optional[_Iterable[int]] = ..., splits_by_order_only: bool = ..., founders: _Optional[int] = ..., bucket: _Optional[str] = ..., cold_after: _Optional[int] = ..., diffs_from: _Optional[int] = ..., removals: _Optional[_Iterable[_Union[Removal, _Mapping]]] = ..., topic_index: _Optional[_Union[TopicIndex, _Mapping]] = ..., has_earlier_topics: bool = ..., active_format: _Optional[int] = ..., required_format: _Optional[int] = ..., hides_topics: bool = ...) -> None: ...
 
 class Removal(_message.Message):
     __slots__ = ("version", "member", "topic", "process", "time")

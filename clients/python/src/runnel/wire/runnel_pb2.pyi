@@ -206,7 +206,7 @@ class Empty(_message.Message):
     def __init__(self) -> None: ...
 
 class Hello(_message.Message):
-    __slots__ = ("client", "name", "cluster_id", "cluster_version", "access_token", "relay_to", "relay_hops", "relay_id", "hung_up_of", "relayed_by", "relayed_for", "takes_diffs")
+    __slots__ = ("client", "name", "cluster_id", "cluster_version", "access_token", "relay_to", "relay_hops", "relay_id", "hung_up_of", "relayed_by", "relayed_for", "takes_diffs", "lacks_topics")
     CLIENT_FIELD_NUMBER: _ClassVar[int]
     NAME_FIELD_NUMBER: _ClassVar[int]
     CLUSTER_ID_FIELD_NUMBER: _ClassVar[int]
@@ -219,6 +219,7 @@ class Hello(_message.Message):
     RELAYED_BY_FIELD_NUMBER: _ClassVar[int]
     RELAYED_FOR_FIELD_NUMBER: _ClassVar[int]
     TAKES_DIFFS_FIELD_NUMBER: _ClassVar[int]
+    LACKS_TOPICS_FIELD_NUMBER: _ClassVar[int]
     client: bytes
     name: str
     cluster_id: int
@@ -231,7 +232,8 @@ class Hello(_message.Message):
     relayed_by: _containers.RepeatedScalarFieldContainer[int]
     relayed_for: _containers.RepeatedScalarFieldContainer[str]
     takes_diffs: bool
-    def __init__(self, client: _Optional[bytes] = ..., name: _Optional[str] = ..., cluster_id: _Optional[int] = ..., cluster_version: _Optional[int] = ..., access_token: _Optional[str] = ..., relay_to: _Optional[int] = ..., relay_hops: _Optional[int] = ..., relay_id: _Optional[int] = ..., hung_up_of: _Optional[int] = ..., relayed_by: _Optional[_Iterable[int]] = ..., relayed_for: _Optional[_Iterable[str]] = ..., takes_diffs: bool = ...) -> None: ...
+    lacks_topics: bool
+    def __init__(self, client: _Optional[bytes] = ..., name: _Optional[str] = ..., cluster_id: _Optional[int] = ..., cluster_version: _Optional[int] = ..., access_token: _Optional[str] = ..., relay_to: _Optional[int] = ..., relay_hops: _Optional[int] = ..., relay_id: _Optional[int] = ..., hung_up_of: _Optional[int] = ..., relayed_by: _Optional[_Iterable[int]] = ..., relayed_for: _Optional[_Iterable[str]] = ..., takes_diffs: bool = ..., lacks_topics: bool = ...) -> None: ...
 
 class Welcome(_message.Message):
     __slots__ = ("node", "cluster", "routes", "expires_in")
