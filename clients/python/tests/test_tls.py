@@ -81,3 +81,15 @@ async def test_a_wrong_set_up_is_named(
     assert (await runnel.node_status(address, tls=strict, tls_name="localhost")).node == 1
     monkeypatch.setenv("RUNNEL_TLS_CA", str(ours))
     assert (await runnel.node_status(address)).node == 1
+
+
+async def test_an_intermediate_authority_is_trusted_without_its_root(
+    secured: Cluster, tmp_path: Path, clean_loop: None
+) -> None:
+    for words in (
+        "req -x509 -newkey rsa:2048 -nodes -subj /CN=Root -keyout root.key -out root.pem",
+        "x509 -in certs/ca.pem -CA root.pem -CAkey root.key -set_serial 1 -out issuing.pem",
+    ):
+        subprocess.run(["openssl", *words.split()], cwd=tmp_path, check=True, capture_output=True)
+    async with runnel.Client(secured.servers, tls=tmp_path / "issuing.pem", timeout=PATIENCE) as client:
+        assert (await client.send("chat", "hello")).seq == 1

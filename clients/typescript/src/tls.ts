@@ -77,7 +77,8 @@ export class Tls {
     const certificates = text.split(/(?=-----BEGIN )/).filter((part) => part.startsWith("-----BEGIN "));
     if (!certificates.length) throw new Error("it holds no PEM certificate");
     const ca = certificates.map((pem) => new X509Certificate(pem).toString());
-    this.#context = createSecureContext({ ca, minVersion: "TLSv1.3" });
+    // The file may hold a company's issuing authority without its root, as it may for the nodes.
+    this.#context = createSecureContext({ ca, minVersion: "TLSv1.3", allowPartialTrustChain: true });
     this.#text = text;
   }
 }

@@ -73,3 +73,15 @@ test("a wrong set-up is named", async () => {
   process.env.RUNNEL_TLS_CA = ours;
   equal((await nodeStatus(address)).node, 1);
 });
+
+test("an intermediate authority is trusted without its root", async () => {
+  await using cluster = await secured("issued");
+  for (const words of [
+    "req -x509 -newkey rsa:2048 -nodes -subj /CN=Root -keyout root.key -out root.pem",
+    "x509 -in issued/ca.pem -CA root.pem -CAkey root.key -set_serial 1 -out issuing.pem",
+  ]) {
+    await run("openssl", words.split(" "), { cwd: folder });
+  }
+  await using client = cluster.client({ tls: join(folder, "issuing.pem") });
+  equal((await client.send("chat", "hello")).seq, 1);
+});

@@ -265,3 +265,14 @@ fn a_realm_requires_its_issuer_and_its_audience() {
         [None, Some("runnel"), Some("staging")].into_iter().all(|audience| !is_taken(Some("ops"), audience))
     );
 }
+
+#[test]
+fn a_member_of_a_key_that_is_null_counts_as_absent() {
+    let signer = Signer::generate();
+    for member in ["use", "d", "key_ops", "alg"] {
+        let mut key = public_key_of(&signer);
+        key[member] = Value::Null;
+        let (_file, verifier) = verifier_of(&json!({"keys": [key]}).to_string());
+        assert!(verifier.verify(&token_of(&signer)).is_ok(), "{member}");
+    }
+}

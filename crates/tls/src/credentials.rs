@@ -16,7 +16,7 @@ use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
 use rustls::server::danger::ClientCertVerifier;
 use rustls::server::{ClientHello, ParsedCertificate, ResolvesServerCert, WebPkiClientVerifier};
 use rustls::sign::{CertifiedKey, SingleCertAndKey};
-use rustls::version::TLS13;
+use rustls::version::{TLS12, TLS13};
 use rustls::{ClientConfig, ServerConfig, ServerConnection};
 
 use crate::{Error, NODE_NAME, pem, provider};
@@ -122,10 +122,12 @@ impl Credentials {
     }
 
     /// For a web server, which may keep it: it follows rotation, and asks no browser for a certificate.
+    /// It also speaks TLS 1.2, which is the most that many proxies offer to their upstreams.
     pub fn web_server_config(self: &Arc<Self>) -> Arc<ServerConfig> {
-        let builder = ServerConfig::builder_with_provider(provider()).with_protocol_versions(&[&TLS13]);
+        let builder =
+            ServerConfig::builder_with_provider(provider()).with_protocol_versions(&[&TLS13, &TLS12]);
         Arc::new(
-            builder.expect("the provider has TLS 1.3").with_no_client_auth().with_cert_resolver(self.clone()),
+            builder.expect("the provider has both").with_no_client_auth().with_cert_resolver(self.clone()),
         )
     }
 

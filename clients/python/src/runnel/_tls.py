@@ -62,6 +62,8 @@ class Tls:
             # Not the default context, which would trust the system if the file were empty.
             context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
             context.minimum_version = ssl.TLSVersion.TLSv1_3
+            # The file may hold a company's issuing authority without its root, as it may for the nodes.
+            context.verify_flags |= ssl.VERIFY_X509_PARTIAL_CHAIN
             context.load_verify_locations(cadata=text)
             self._context, self._text = context, text
 

@@ -12,7 +12,7 @@ use runnel_proto::wire::LeaseCondition;
 use serde_json::json;
 
 use super::connection::{Connection, Named};
-use super::{json, purge, turns};
+use super::{json, parked, purge, turns};
 use crate::output::{self, note, printable, say};
 use crate::units;
 
@@ -26,8 +26,15 @@ pub enum Command {
     Suspend(Suspend),
     /// End a suspension, a back-off or parking
     Resume {
-        #[command(flatten)]
-        named: Named,
+        /// The channel's name
+        #[arg(required_unless_present = "all_parked")]
+        channel: Option<String>,
+        /// The channel's topic
+        #[arg(long, short, env = "RUNNEL_TOPIC", default_value = DEFAULT)]
+        topic: String,
+        /// Every channel of the topic that is parked for --group, or else for the group `default`
+        #[arg(long, conflicts_with = "channel")]
+        all_parked: bool,
         /// Only this group, and not all
         #[arg(long, short)]
         group: Option<String>,
@@ -105,7 +112,12 @@ pub async fn run(command: Command, connection: &Connection) -> Result<()> {
         Command::Inspect(named) => inspect(client, named, connection).await,
         Command::List(args) => list(client, args, connection).await,
         Command::Suspend(args) => suspend(client, args, connection).await,
-        Command::Resume { named, group } => {
+        Command::Resume { channel: None, topic, group, .. } => {
+            let group = group.filter(|group| !group.is_empty());
+            parked::resume_all(client, (&topic, group.as_deref().unwrap_or(DEFAULT)), connection).await
+        }
+        Command::Resume { channel: Some(channel), topic, group, .. } => {
+            let named = Named { channel, topic };
             client.resume(named.for_group(group)).await?;
             connection.answer(format!("{} is resumed.", named.channel), json::done())
         }

@@ -10,6 +10,7 @@ mod init;
 mod json;
 mod messages;
 mod node;
+mod parked;
 mod purge;
 mod salvage;
 mod split;

@@ -518,6 +518,33 @@ async fn an_operator_sees_why_a_message_failed_and_skips_only_that_one() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn an_operator_resumes_all_that_one_group_has_parked() {
+    let shell = Shell::start();
+    let client = shell.0.client().await;
+    shell.run("topic set default --max-attempts 1 --add-group billing").await.ok();
+    let names = ["a", "b", "c", "suspended"];
+    for name in names {
+        client.send(name, "bad").await.unwrap();
+        for group in ["default", "billing"] {
+            let hold = client.attach(runnel_client::Channel::new(name).for_group(group)).await.unwrap();
+            assert!(hold.fail_with("down").await.unwrap().parked);
+        }
+    }
+    client.send("unparked", "good").await.unwrap();
+    shell.run("channel suspend suspended --for forever").await.ok();
+
+    let printed = shell.run("channel resume --all-parked --group billing").await.ok();
+    assert_eq!(std::collections::BTreeSet::from_iter(printed.lines()), ["a", "b", "c"].into());
+    for name in names {
+        for group in client.inspect(name).await.unwrap().groups {
+            assert_eq!(group.paused.unwrap().parked, group.name == "default" || name == "suspended");
+        }
+    }
+    shell.run("channel resume --all-parked --group absent").await.failed(REFUSED, "UNKNOWN_GROUP");
+    shell.run("channel resume").await.failed(2, "CHANNEL");
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_duration_that_no_clock_can_hold_is_a_usage_error() {
     for words in [
         "cluster init --servers 127.0.0.1:1 --deadline",

@@ -319,3 +319,15 @@ async fn bad_files_leave_the_old_ones_in_use_and_no_key_reaches_the_log() {
     }
     drop(running);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_http_port_serves_a_proxy_that_offers_only_tls_1_2() {
+    let cluster = Cluster::start_with(1, |options| {
+        options.tls = true;
+        options.http = runnel_bench::cluster::http_addresses(&options.addresses).unwrap();
+    });
+    let mut curl = std::process::Command::new("curl");
+    curl.args(["--silent", "--show-error", "--fail", "--noproxy", "*", "--tls-max", "1.2", "--cacert"]);
+    curl.arg(cluster.certificates().join("ca.pem"));
+    run(curl.arg(format!("https://{}/healthz", cluster.http(NodeId(1)).unwrap()))).await.ok();
+}
