@@ -47,6 +47,7 @@ When you add an entry, add one line for it to the list where it belongs.
 - [220](220-timeouts-that-follow-the-heartbeats.md) The election timeout follows the measured gaps between heartbeats, which beat short fixed timers.
 - [221](221-leases-that-followers-grant.md) Followers grant each lease and report it with their votes, so the fence is short and slow links deliver.
 - [197](197-handing-a-shard-back.md) A shard is handed back only to a node that has caught up and is at rest.
+- [3764](3764-a-split-waits-for-slow-disks.md) A split waits, while it still serves, until slow disks have ended their checkpoints.
 - [3763](3763-an-election-waits-for-its-syncs.md) An election is not given up while its votes are being synced.
 - [198](198-the-long-run.md) The first long run on 40 machines, and a floor for the election timeout after a mistaken election.
 - [1700](1700-leaders-leave-a-gray-node.md) Leaders leave a node that loses packets or syncs slowly, and a drained zone.

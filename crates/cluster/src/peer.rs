@@ -556,6 +556,9 @@ pub struct Health {
     /// For how long its engine has lately waited for a core, in percent of the time that it ran.
     #[prost(uint32, tag = "2603")]
     pub core_wait_percent: u32,
+    /// Its syncs are very slow, and a split's checkpoint might have to wait for another.
+    #[prost(bool, tag = "3764")]
+    pub is_unready_to_split: bool,
 }
 
 /// Why a node that could lead prefers not to. A leader makes way for a voter whose reason comes earlier in this list.

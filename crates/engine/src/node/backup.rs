@@ -25,9 +25,8 @@ use super::Node;
 
 /// No request makes the leaders pause for longer.
 const MAX_PAUSE: Duration = Duration::from_secs(1);
-/// A prepared node defers its next checkpoint for at most this long, and until it has so many times the usual work.
+/// A prepared node defers its next checkpoint for at most this long.
 const MAX_DEFERRAL: Duration = Duration::from_secs(10);
-const MAX_DEFERRED_WORK: u64 = 2;
 
 /// The backup that this node takes part in.
 pub struct Backup {
@@ -139,10 +138,7 @@ impl Node {
             backup.phase == Phase::Preparing
                 && backup.deadline.is_some()
                 && self.counters().checkpoints >= backup.checkpoints
-                && self.workers.shards().all(|replica| replica.state.offspring.is_empty())
-                && !self.workers.quotas().room.is_running_out()
-                && self.checkpoints.work_since(&self.tally, self.counters())
-                    < MAX_DEFERRED_WORK * self.view.config.checkpoint_bytes
+                && self.may_defer_checkpoint()
         })
     }
 

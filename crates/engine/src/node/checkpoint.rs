@@ -21,6 +21,8 @@ use crate::worker::{CheckpointPlan, Collected, Worker};
 
 /// A node whose checkpoints come closer together than this needs its disk for the log, and sorts no history.
 const SORTING_INTERVAL: Duration = Duration::from_secs(1);
+/// A checkpoint is deferred only until the node has so many times the usual work.
+const MAX_DEFERRED_WORK: u64 = 2;
 
 #[derive(Default)]
 enum Phase {
@@ -82,7 +84,11 @@ fn replay_work(tally: &Tally, counters: &Counters) -> u64 {
 impl Node {
     pub(super) fn continue_checkpoint(&mut self, driver: &mut impl Driver<Node>) -> Result<(), Distrusted> {
         match self.checkpoints.phase {
-            Phase::Idle if self.is_checkpoint_due(&self.tally) && !self.backup_defers_checkpoint() => {
+            Phase::Idle
+                if self.is_checkpoint_due(&self.tally)
+                    && !self.backup_defers_checkpoint()
+                    && !self.split_defers_checkpoint() =>
+            {
                 self.write_shards(driver);
                 let first_note = self.append(driver, |node, log| node.write_first_note(log))?;
                 self.begin_collecting(first_note);
@@ -122,6 +128,14 @@ impl Node {
             || is_old
                 && (self.checkpoints.has_garbage
                     || self.workers.shards().any(|replica| replica.state.has_changes()))
+    }
+
+    /// Whether one that is due can wait for a backup's or a split's.
+    pub(super) fn may_defer_checkpoint(&self) -> bool {
+        self.workers.shards().all(|replica| replica.state.offspring.is_empty())
+            && !self.workers.quotas().room.is_running_out()
+            && self.checkpoints.work_since(&self.tally, self.counters())
+                < MAX_DEFERRED_WORK * self.view.config.checkpoint_bytes
     }
 
     fn write_first_note(&mut self, log: &mut impl Log) -> Address {

@@ -25,6 +25,7 @@ mod relayed_marks;
 mod requests;
 mod room;
 mod salvage;
+mod split_preparation;
 mod splits;
 mod stopping;
 mod subjects;
@@ -155,6 +156,8 @@ pub struct Node {
     /// The replicas are empty, and of the run before.
     must_drop_replicas: bool,
     must_tend_splits: bool,
+    /// Since when a split has been ordered and not applied here, while the disk is slow.
+    split_ordered_at: Option<Instant>,
     /// The description that the log, the replicas and the witnessing know of.
     followed: Cluster,
     /// The version of the newest description in the log, from this run or an earlier one.
@@ -334,6 +337,7 @@ impl Node {
         self.review_fitness();
         self.review_awaited_copies();
         self.review_copied_children();
+        self.prepare_for_splits();
         let leaders = self.workers.shards().filter_map(Shard::leader);
         self.view.topics_with_excess_eras =
             leaders.flat_map(|it| it.topics_with_excess_eras()).copied().collect();

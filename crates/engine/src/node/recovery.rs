@@ -147,6 +147,7 @@ impl Node {
             must_note_founders: has_replicas && !has_served,
             must_drop_replicas: false,
             must_tend_splits: true,
+            split_ordered_at: None,
             followed: Cluster::default(),
             noted_version: noted.version,
             disk: start.disk,

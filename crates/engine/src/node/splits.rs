@@ -228,7 +228,7 @@ impl Node {
     }
 
     /// Whether the parent's replica here no longer has a child's hashes.
-    fn is_split_off(&self, child: &wire::Shard) -> bool {
+    pub(super) fn is_split_off(&self, child: &wire::Shard) -> bool {
         let parent = self.workers.shard(ShardId(child.parent));
         parent.is_some_and(|parent| !parent.state.summary.covers(child.first_hash))
     }

@@ -1,7 +1,7 @@
 //! One Raft group member: the `raft` crate's state machine, and the order of writing and sending.
 //!
 //! A leader's messages go out at once, beside its own write. Anyone else's wait until everything that
-//! the replica has written before them is durable, except for the grant of a pre-vote. The crate's clock is never
+//! the replica has written before them is durable, except for pre-votes. The crate's clock is never
 //! ticked: a thousand quiet shards must cost nothing, so elections and retransmission are driven by heartbeats
 //! between nodes.
 //!
@@ -507,11 +507,14 @@ impl Consensus {
 
     /// The messages that may go out now. Everything must have been written first.
     pub fn take_messages(&mut self) -> impl Iterator<Item = Message> + '_ {
-        let leads = self.leads() && !self.unsynced.iter().any(|write| write.vote);
+        let is_vote_durable = !self.unsynced.iter().any(|write| write.vote);
+        let leads = self.leads() && is_vote_durable;
         let (leading_term, mut new) = (leads.then_some(self.raft.term), std::mem::take(&mut self.raft.msgs));
         for message in new.drain(..) {
-            // To grant a pre-vote promises nothing, and on a slow disk the wait would add two syncs to every election.
-            let is_advice = message.msg_type == MessageType::MsgRequestPreVoteResponse && !message.reject;
+            // A pre-vote promises nothing, and on a slow disk each wait would add two syncs to the election. But a
+            // request must not overtake this replica's vote, and spoil the election that needs it.
+            let is_advice = message.msg_type == MessageType::MsgRequestPreVoteResponse && !message.reject
+                || message.msg_type == MessageType::MsgRequestPreVote && is_vote_durable;
             match self.unsynced.back_mut() {
                 Some(write) if Some(message.term) != leading_term && !is_advice => {
                     write.messages.push(message)

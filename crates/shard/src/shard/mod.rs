@@ -283,7 +283,7 @@ impl Shard {
         let leads = self.consensus.leads()
             && !self.followers.is_handing_over(self.consensus.term())
             && !self.is_repairing();
-        let (serves, term) = (leads && self.due_split(cx.read()).is_none(), self.consensus.term());
+        let (serves, term) = (leads && !self.must_stop_for_split(cx.read()), self.consensus.term());
         if self.leader.as_ref().is_some_and(|leader| !serves || leader.term() != term) {
             self.resign(cx);
         }

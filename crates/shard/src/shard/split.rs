@@ -5,9 +5,9 @@
 //!
 //! 1. The control group adds the child to the description as *pending*, on its parent's nodes. Neither moves while it is.
 //!    It does so at an operator's order, when the leader [finds the shard outgrown](Shard::outgrown_end), or when nodes lead too few.
-//! 2. The parent's leader sees a child whose hashes it still covers. It closes every session, as when it resigns, and
-//!    proposes [`Split`]. No replica serves clients while a split is [due](Shard::due_split), so no later entry is for the
-//!    upper half. A follower takes the entry only once its own description has the child.
+//! 2. The parent's leader sees a child whose hashes it still covers. Once a majority is [ready](Shard::must_stop_for_split), it closes every
+//!    session, as when it resigns, and proposes [`Split`]. No replica begins to serve while a split is [due](Shard::due_split), so no
+//!    later entry is for the upper half. A follower takes the entry only once its own description has the child.
 //! 3. Each replica applies the entry. That narrows its summary, and sets a copy of the summary and of all sessions aside as
 //!    [`Offspring`](crate::state::Offspring). The leader serves the lower half again at once, in the same term.
 //! 4. The node takes a checkpoint. It stores the parent's unsaved records, of both halves, and the offspring in a new space that
@@ -30,6 +30,8 @@
 //! **After a salvage or a restore** the parent may be back before a split that has happened. It then repeats the split, and the
 //! offspring has no voters. That becomes a replica only on the disk from which a salvage has the child go on.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use raft::eraftpb::{EntryType, Message};
 use runnel_cluster::peer::{Kind, MessageCopies};
@@ -46,6 +48,9 @@ use crate::consensus::{Consensus, EntryLog, Vote};
 use crate::context::{Context, NodeEvent, Peer, ReadContext};
 use crate::state::State;
 
+/// A leader waits no longer than this for slow disks to get ready for a split.
+const MAX_PREPARATION: Duration = Duration::from_secs(7);
+
 /// What a replica keeps track of for splits.
 #[derive(Default)]
 pub struct Splits {
@@ -53,6 +58,8 @@ pub struct Splits {
     pub(super) last_child: u32,
     /// The version of the last description that asked for no split. That stays so until the state is replaced.
     pub(super) settled_version: u64,
+    /// Since when it has gone on serving although a split is due.
+    postponed_since: Option<Instant>,
     /// While it leads: when the span began over which its load is judged, and [`State::calls_applied`] then.
     span: Option<(Instant, u64)>,
     /// It was too large or too busy in the last span.
@@ -116,6 +123,23 @@ impl Shard {
         let child = self.inherited_child(cluster).or(child);
         self.splits.settled_version = if child.is_none() { cluster.version } else { 0 };
         child.map(|it| Split { child: ShardId(it.id), first_hash: it.first_hash, is_repeat: !it.is_pending })
+    }
+
+    /// Whether a due split keeps this replica from serving. One that serves already goes on, as if it had yet to hear of the
+    /// split, while slow disks are busy with checkpoints for which the upper half would have to wait.
+    pub(super) fn must_stop_for_split(&mut self, cx: ReadContext) -> bool {
+        let postponed_since = self.splits.postponed_since.take().unwrap_or(cx.now);
+        let Some(split) = self.due_split(cx) else { return false };
+        let is_ready = |id: &ReplicaId| match cx.view.peers.all.get(&id.node()) {
+            _ if id.node() == cx.view.node => !cx.view.health.is_unready_to_split,
+            peer => is_within_reach(id.node(), cx) && peer.is_some_and(|it| !it.health.is_unready_to_split),
+        };
+        let postpones = self.leader.is_some()
+            && !split.is_repeat
+            && cx.now < postponed_since + MAX_PREPARATION
+            && !self.is_majority(&Vec::from_iter(self.voters().filter(is_ready)), None);
+        self.splits.postponed_since = postpones.then_some(postponed_since);
+        !postpones
     }
 
     /// Step 2. Call it while this replica leads in Raft and does not serve.

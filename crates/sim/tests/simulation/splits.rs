@@ -350,6 +350,40 @@ fn a_leader_whose_disk_hangs_while_a_split_is_due_hands_over() {
     );
 }
 
+/// The leader serves both halves while it waits for the slow disks, and each fault may come during that wait or after it.
+#[test]
+fn a_split_on_slow_disks_loses_nothing_whenever_a_fault_comes() {
+    let faults: [fn(&mut World); 4] = [
+        |world| world.kill(A),
+        |world| world.cut_power(B),
+        |world| world.isolate(A),
+        |world| world.hang_disk(C),
+    ];
+    for (fault, steps) in faults.into_iter().flat_map(|fault| (1..30).step_by(3).map(move |it| (fault, it))) {
+        let setup = |_| {
+            let mut setup = with(|config| config.checkpoint_age = seconds(1))(steps);
+            setup.options = runnel_store::Options::default();
+            setup
+        };
+        play_so_often(1, setup, |world, client| {
+            let load_for = |world: &mut World, steps: u64| {
+                for step in 0..steps {
+                    world.send(client, &Subject::new("default", &format!("load-{}", step % 8)), 100);
+                    world.run_for(seconds(1) / 5);
+                }
+            };
+            [A, B, C].into_iter().for_each(|node| world.slow_syncs(node, seconds(2) / 5));
+            load_for(world, 25);
+            world.ask(client, Operation::SplitShard(SHARD)).unwrap();
+            load_for(world, steps);
+            fault(world);
+            load_for(world, 100);
+            assert_eq!(shards(world), 2);
+            talk(world, client, 1, 100);
+        });
+    }
+}
+
 /// A known issue. C's old copy may be the last of some message of the upper half, and the lower half would replace it.
 #[test]
 #[should_panic(expected = "the lower half does not serve")]
