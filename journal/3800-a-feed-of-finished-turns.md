@@ -44,6 +44,11 @@ Three nodes and one Python client on eight cores, with the debug build. Off and 
 So a turn that was queued behind another waits for that one's append. Making it beside the release of the outputs would hide it, and was not tried.
 An event took 353 bytes. One Python sink drained a backlog of 256,000 at 114,000, 120,000 and 124,000 a second.
 
+## What the tests catch
+
+I took out six rules, one at a time: the stored times, the skip's record, the reports before a trim and before a checkpoint, the unforced delete, and a deletion's read of the output's usage. Each failed its scripted test.
+Two seeds of the model test caught the times, the skip, the trim and the forced delete, and missed the usage. They were not run on the checkpoint.
+
 ## What failed
 
 - After a restore the consumer never read again, in every seed of the model test that got so far. It followed from its loan's position without a generation, which counts as one from before the restore.

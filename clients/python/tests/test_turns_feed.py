@@ -320,3 +320,39 @@ async def test_the_command_line_prints_events_and_repeats_a_batch_until_its_comm
             process.terminate()
             assert (await process.communicate())[0] == b"" and process.returncode == 0
     assert (tmp_path / "failed").exists()
+
+
+async def test_a_report_that_gets_no_answer_is_made_in_another_channel(
+    turns: Turns, store: Store, gate: Gate, spawn: Spawn
+) -> None:
+    """The gate holds the first report back until the worker has made another."""
+
+    async def await_second_report() -> None:
+        await until(lambda: sum(data.count(EVENT) for _, data in gate._held) > 1)
+
+    gate.before(EVENT, await_second_report)
+    spawn(gate.turns.serve(answer, deadline=PATIENCE))
+    await turns.send("c", "?")
+    await store.gets(1)
+    await until(lambda: len(store.all) > 1)
+    assert len([it async for it in gate.client.channels(topic=f"{turns._topic}.feed")]) > 1
+
+
+async def test_no_checkpoint_hides_a_turn_whose_report_has_failed(
+    client: runnel.Client,
+    topic: str,
+    turns: Turns,
+    store: Store,
+    spawn: Spawn,
+    caplog: pytest.LogCaptureFixture,
+) -> None:
+    async def take_many_steps(turn: Turn) -> AsyncIterator[str]:
+        for number in range(30):
+            yield await turn.step(str(number), str)
+
+    await client.admin.set_topic(f"{topic}.feed", max_message_bytes=10)
+    spawn(turns.serve(take_many_steps))
+    await turns.send("c", "?")
+    await until(lambda: "takes no event" in caplog.text)
+    await client.admin.set_topic(f"{topic}.feed", max_message_bytes=10_000)
+    assert [it["status"] for it in await store.gets(1)] == ["completed"]
