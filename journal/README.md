@@ -223,6 +223,7 @@ When you add an entry, add one line for it to the list where it belongs.
 - [3731](3731-replies-and-subscriptions-that-cannot-know.md) A reply without a mark is sent only at its click, and an A2A subscription that has lost its place raises.
 - [3730](3730-a-copy-replays-its-original.md) A trimmed copy replays its original from the `trim` record, to learn what its skips name and which records are repeats.
 - [3800](3800-a-feed-of-finished-turns.md) A worker reports finished turns to the feed before it commits them.
+- [3801](3801-a-sender-asks-a-worker-for-room.md) A send to a full conversation has a worker apply `keep`.
 - [3650](3650-copies-and-posted-repeats.md) In a copy a `start` stands in for its trimmed message, and an interrupt that may be a repeat waits for a worker.
 - [1790](1790-one-approval-passed-for-two.md) A review of turns found that one reply answered every wait of its name, so a second use now raises.
 - [1370](1370-the-routes-require-a-check.md) The routes of turns require `authorize`, and each router has its own `Turns`.

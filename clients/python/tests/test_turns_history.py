@@ -637,10 +637,7 @@ async def test_a_late_reply_or_stop_leaves_the_name_s_next_conversation_alone(
     assert await is_waiting()
 
 
-@pytest.mark.parametrize(
-    "sender",
-    ["server", pytest.param("other", marks=pytest.mark.xfail(strict=True, reason="it knows of no `keep`"))],
-)
+@pytest.mark.parametrize("sender", ["server", "other"])
 async def test_keep_makes_room_in_a_full_conversation(
     sender: str, cluster: Cluster, client: runnel.Client, topic: str, turns: Turns, spawn: Spawn
 ) -> None:
@@ -651,6 +648,9 @@ async def test_keep_makes_room_in_a_full_conversation(
     await hold.commit((await client.follow("c", topic=topic)).messages[-1])
     spawn(turns.serve(echo, keep=0.001))
     await settle(client, topic, "begun")
+    if sender == "other":
+        # Nothing is unread, so that alone brings no worker.
+        await hold.detach()
     async with cluster.client("other") as other:
         small = await Turns.open(client if sender == "server" else other, topic, max_bytes=4_000)
         # A client's estimate of the cluster's time may lag.

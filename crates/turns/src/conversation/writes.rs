@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use futures_channel::oneshot;
 use runnel_client_core::{Failure, Outcome};
-use runnel_proto::name::{PRIVATE_HEADER, is_private_header};
+use runnel_proto::name::{DEFAULT, PRIVATE_HEADER, is_private_header};
 use runnel_proto::wire::append::Mode;
 use runnel_proto::wire::appended::Verdict;
 use runnel_proto::wire::{Append, ChannelInfo, Effects, Header, Producer, Send, Wake, effects};
@@ -27,6 +27,9 @@ use crate::watched::lock;
 pub const MAX_RACES: u32 = 3;
 /// A send that keeps losing races with other records is refused within this long.
 const MAX_RACING: Duration = Duration::from_secs(10);
+/// A send to a full conversation waits so long for a worker to trim it, and looks this often.
+const ROOM_PATIENCE: Duration = Duration::from_secs(1);
+const ROOM_POLL: Duration = Duration::from_millis(20);
 /// A repeated reply is recognised while its turn is among this many of the latest.
 const REPLIED_TURNS: u64 = 8;
 /// For a record that ends the oldest unfinished turn, whichever that is by then.
@@ -215,6 +218,24 @@ async fn trim_for_room(topic: &Topic, name: &str) -> bool {
         .is_ok_and(|trimmed| trimmed.turns > 0)
 }
 
+/// Has a worker apply its own `keep`, and says whether one has looked. Behind an unfinished turn it does not ask, since
+/// that turn's end brings a trim.
+async fn ask_for_room(conversation: &Conversation) -> Outcome<bool> {
+    let (io, position) = (&conversation.topic.io, conversation.transcript.position);
+    if !conversation.is_all_committed() {
+        return Ok(false);
+    }
+    let messages = vec![outgoing(Object::of_type("full"))];
+    conversation.append(Append { messages, expected_last: Some(position), ..Append::default() }).await?;
+    loop {
+        io.sleep(ROOM_POLL).await;
+        let info = io.inspect(conversation.channel()).await?;
+        if info.groups.iter().any(|group| group.name == DEFAULT && group.committed > Some(position)) {
+            return Ok(true);
+        }
+    }
+}
+
 /// A message that `reject` keeps out is refused with `NOT_AVAILABLE`.
 pub async fn send(topic: Topic, message: Message) -> Outcome<()> {
     check_label("a turn's id", &message.id)?;
@@ -227,6 +248,7 @@ pub async fn send(topic: Topic, message: Message) -> Outcome<()> {
     // The refusal must come ahead of the call's deadline, at which the outcome would be unknown.
     let racing = MAX_RACING.min(topic.io.deadline().saturating_duration_since(topic.io.now()).mul_f32(0.9));
     let (deadline, mut races) = (topic.io.now() + racing, 0);
+    let mut room_patience = Some(ROOM_PATIENCE.min(racing / 2));
     let (stored, time) = loop {
         if races > MAX_RACES && topic.io.now() > deadline {
             let why = format!(
@@ -259,10 +281,15 @@ pub async fn send(topic: Topic, message: Message) -> Outcome<()> {
         }
         let position = conversation.transcript.position;
         let checked = message.check(&conversation).await;
-        if checked.as_ref().is_err_and(|it| it.code() == Code::MessageTooLarge)
-            && trim_for_room(&topic, &message.conversation).await
-        {
-            continue;
+        if checked.as_ref().is_err_and(|it| it.code() == Code::MessageTooLarge) {
+            if trim_for_room(&topic, &message.conversation).await {
+                continue;
+            }
+            if let Some(patience) = room_patience.take()
+                && let Some(Ok(true)) = topic.io.within(patience, ask_for_room(&conversation)).await
+            {
+                continue;
+            }
         }
         match unless(GONE, checked)? {
             None => continue,

@@ -35,6 +35,7 @@ use crate::gaps::Since;
 use crate::io::{Event, Loan, outgoing, race, refused, unless};
 use crate::json::Object;
 use crate::patience::{Patience, is_setback};
+use crate::topic::Topic;
 use crate::transcript::{Answer, CHECKPOINT_EVERY, Mark, Moment, Status, Turn, Usage};
 use crate::watched::lock;
 
@@ -159,8 +160,12 @@ pub(super) async fn run(server: &Server, loan: Loan) {
     let keep = server.settings.keep.filter(|_| worker.has_recorded_answer || has_ended_turn);
     drop(worker);
     drop(loan);
+    trim(topic, &name, keep).await;
+}
+
+async fn trim(topic: &Topic, name: &str, keep: Option<u64>) {
     if let Some(keep) = keep
-        && let Err(failure) = removal::trim(topic.clone(), name.clone(), keep).await
+        && let Err(failure) = removal::trim(topic.clone(), name.to_owned(), keep).await
     {
         tracing::warn!("could not trim the conversation {name:?}: {failure}");
     }
@@ -183,6 +188,10 @@ impl Worker<'_> {
         self.conversation.load(Want::Ancestors(self.server.settings.history.unwrap_or(0))).await?;
         if self.conversation.transcript.position.life != self.committed.life {
             return Err(refused(Code::LoanEnded, "the conversation has been deleted"));
+        }
+        // The sender that has asked for room waits for the commit.
+        if self.conversation.transcript.full_seq > self.committed.seq {
+            trim(topic, name, self.server.settings.keep).await;
         }
         // A sender lists its message only if it may, if it lives, and if the index is in reach.
         let transcript = &self.conversation.transcript;

@@ -51,6 +51,8 @@ pub struct Transcript {
     pub output: Option<u64>,
     /// For each turn that an operator has skipped, the `seq` of the record that says so.
     pub skips: BTreeMap<u64, u64>,
+    /// The `seq` of the latest record with which a sender has asked for room.
+    pub full_seq: u64,
     /// The records up to this one have not been read.
     omitted: u64,
     /// Whether no checkpoint has made up for those.
@@ -264,6 +266,7 @@ impl Transcript {
             "reply" => changed.push(self.reply(current?, record, time)?),
             "duplicate" => self.drop_duplicate(current?, record.get("previous"))?,
             "shared" => self.turn_mut(current?).note_company(record.get("failures")?, true),
+            "full" => self.full_seq = self.position.seq,
             "title" => self.summary.title_seq = self.position.seq,
             "ids" if record.get("life") == Some(self.position.life) => {
                 self.summary.archives.push(self.position.seq)
