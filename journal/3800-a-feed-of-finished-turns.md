@@ -52,5 +52,7 @@ Two seeds of the model test caught the times, the skip, the trim and the forced 
 ## What failed
 
 - After a restore the consumer never read again, in every seed of the model test that got so far. It followed from its loan's position without a generation, which counts as one from before the restore.
+- Seed 102 of the model test found a deleted turn that no `deleted` covered. A deletion took no lease if all was committed, and gave its lease back before it reported. While the feed was slow,
+  a whole turn could be answered and committed, and the unforced delete then took it too. The lease now lasts from before the inspect until after the delete. A deleter that freezes between its commit and its delete for longer than the lease can still do that.
 - I first gave the consumer's pool an endless turn, as workers have. A loan is then pushed its channel's whole backlog, again for each batch. It needs only the name, so its turn is one message.
 - A worker first looked for the feed only when its loan began, and so missed the turns that were running at `subscribe`.

@@ -356,3 +356,21 @@ async def test_no_checkpoint_hides_a_turn_whose_report_has_failed(
     await until(lambda: "takes no event" in caplog.text)
     await client.admin.set_topic(f"{topic}.feed", max_message_bytes=10_000)
     assert [it["status"] for it in await store.gets(1)] == ["completed"]
+
+
+async def test_no_turn_is_answered_between_a_deletion_s_event_and_the_deletion(
+    client: runnel.Client, topic: str, turns: Turns, store: Store, gate: Gate, spawn: Spawn
+) -> None:
+    async def send_late() -> None:
+        await turns.send("c", "?", id="late")
+        await asyncio.sleep(0.5)
+
+    spawn(turns.serve(answer))
+    await turns.send("c", "?")
+    await store.gets(1)
+    await asyncio.sleep(0.2)
+    gate.before(rb'"type":"deleted"', send_late)
+    await gate.turns.delete("c")
+    late = (await store.gets(2))[1]
+    await until(lambda: is_consumed(client, topic))
+    assert store.of_type("deleted")[-1]["seq"] >= late["seq"] and await turns.read("c") == []

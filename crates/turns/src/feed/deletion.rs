@@ -1,16 +1,16 @@
-//! Deletes a conversation without losing a turn's event.
+//! Deletes a conversation without losing an event.
 //!
-//! 1. If anything is uncommitted, it displaces the worker with a lease, records an `end` for each unfinished turn,
-//!    reports the turns, and commits. So the records decide how a turn has ended, here as everywhere.
-//! 2. It reports the deletion, since nobody could do that after a crash that followed it.
-//! 3. It deletes the channel without `force`. The broker refuses that if a record has come since, and it begins again.
+//! 1. It takes a lease, which displaces the worker. Nobody else commits from then on.
+//! 2. It records an `end` for each unfinished turn, so the records decide how a turn has ended, here as everywhere.
+//! 3. It reports the turns and the deletion, since nobody could do that after a crash that followed the deletion.
+//! 4. It commits, and deletes without `force`. The broker refuses that if a record has come since, and it begins again.
 
 use std::time::Duration;
 
 use runnel_client_core::{Failure, HoldOperation, LeaseOperation, Operation, Outcome, Reply};
 use runnel_proto::name::DEFAULT;
 use runnel_proto::wire::append::Mode;
-use runnel_proto::wire::{Append, ChannelInfo, Effects};
+use runnel_proto::wire::{Append, Effects};
 use runnel_proto::{Code, Position, Token};
 
 use super::Feed;
@@ -26,7 +26,7 @@ use crate::transcript::Status;
 const LEASE: Duration = Duration::from_secs(10);
 /// These say that somebody else has written to the conversation, has taken it or has deleted it.
 const RACES: &[Code] =
-    &[Code::WrongPosition, Code::Displaced, Code::HoldLost, Code::NoSuchChannel, Code::NotHeld];
+    &[Code::Unread, Code::WrongPosition, Code::Displaced, Code::HoldLost, Code::NoSuchChannel, Code::NotHeld];
 /// A deletion is refused once other records have got in first this often.
 const MAX_ROUNDS: u32 = 100;
 const ENDS_AT_ONCE: usize = 1_000;
@@ -39,75 +39,73 @@ pub async fn delete(topic: &Topic, name: &str, force: bool) -> Outcome<bool> {
     }
 }
 
-fn is_committed(info: &ChannelInfo, is_counted: impl Fn(&str) -> bool) -> bool {
-    info.groups.iter().all(|group| group.unread == 0 || !is_counted(&group.name))
-}
-
 impl Feed {
     /// Says whether there was a conversation. Without `force`, one with uncommitted records is refused.
     pub async fn delete(&self, name: &str, force: bool) -> Outcome<bool> {
         let (io, channel) = (&self.topic.io, self.topic.channel(name));
         for _ in 0..MAX_ROUNDS {
             let info = io.inspect(channel.clone()).await?;
-            let Some(mut last) = info.last else {
+            let round = if info.last.is_none() {
                 // A name can be suspended before its first message.
                 let deleted = io.call(Operation::Delete { channel: channel.clone(), force: false }).await;
-                match unless(&[Code::Unread], unless(&[Code::NoSuchChannel], deleted))? {
-                    Some(deleted) => return Ok(deleted.is_some()),
-                    None => continue,
-                }
-            };
-            if !force && !is_committed(&info, |_| true) {
+                unless(&[Code::NoSuchChannel], deleted).map(|deleted| deleted.is_some())
+            } else if force || info.groups.iter().all(|group| group.unread == 0) {
+                self.delete_under_lease(name, force).await.map(|()| true)
+            } else {
                 return Err(Failure::Refused(Code::Unread.into()));
-            }
-            // Another group's backlog would refuse the deletion for good.
-            let mut force = force && info.groups.iter().any(|group| group.name != DEFAULT);
-            if !is_committed(&info, |group| group == DEFAULT) {
-                match unless(RACES, self.settle(name).await)? {
-                    Some(Some(committed)) => last = committed,
-                    Some(None) => force = true,
-                    None => continue,
-                }
-            }
-            self.report_removal("deleted", name, last).await?;
-            if force && io.inspect(channel.clone()).await?.last != Some(last) {
-                continue;
-            }
-            let deleted = io.call(Operation::Delete { channel: channel.clone(), force }).await;
-            if unless(&[Code::Unread], unless(&[Code::NoSuchChannel], deleted))?.is_some() {
-                return Ok(true);
+            };
+            if let Some(was_there) = unless(RACES, round)? {
+                return Ok(was_there);
             }
         }
-        Err(refused(
-            Code::Overloaded,
-            format!("other records keep getting into the conversation {name:?}; try again"),
-        ))
+        let why = format!("other records keep getting into the conversation {name:?}; try again");
+        Err(refused(Code::Overloaded, why))
     }
 
-    /// Ends, reports and commits every turn. Gives the last position, or nothing if the conversation cannot be read.
-    async fn settle(&self, name: &str) -> Outcome<Option<Position>> {
+    async fn delete_under_lease(&self, name: &str, force: bool) -> Outcome<()> {
         let (io, channel) = (&self.topic.io, self.topic.channel(name));
         let Reply::Leased(held) = io.call(Operation::Lease(channel.clone(), LEASE)).await? else {
             return Err(Failure::unfitting_answer());
         };
-        let leased = |operation| io.call(Operation::Leased(channel.clone(), Token(held.token), operation));
-        let settled = async {
-            // One that has lost its start is refused, and deleting it is the only remedy.
-            let loaded = Conversation::loaded(&self.topic, name, Want::Last(0)).await;
-            let Some(mut conversation) = unless(&[Code::BadRequest, Code::Damaged], loaded)? else {
-                return Ok(None);
-            };
-            while conversation.transcript.current().is_some() {
-                end_some_turns(&mut conversation).await?;
+        let leased = |operation| Operation::Leased(channel.clone(), Token(held.token), operation);
+        let deletion = async {
+            let info = io.inspect(channel.clone()).await?;
+            let mut last = info.last.ok_or(Failure::Refused(Code::NoSuchChannel.into()))?;
+            if held.committed != Some(last) {
+                force.then_some(()).ok_or(Failure::Refused(Code::Unread.into()))?;
+                last = self.end_and_report(name).await?.unwrap_or(last);
             }
-            self.report(&conversation, conversation.committed(), 0).await?;
-            let last = conversation.transcript.position;
-            leased(LeaseOperation::Hold(HoldOperation::Commit(last))).await.map(|_| Some(last))
+            self.report_removal("deleted", name, last).await?;
+            // It is refused if the lease has ended while the feed was slow.
+            io.call(leased(LeaseOperation::Hold(HoldOperation::Commit(last)))).await?;
+            // Another group's backlog would refuse the deletion for good, so an inspect stands in for the condition.
+            let force = force && info.groups.iter().any(|group| group.name != DEFAULT);
+            if force && io.inspect(channel.clone()).await?.last != Some(last) {
+                return Err(Failure::Refused(Code::Unread.into()));
+            }
+            io.call(Operation::Delete { channel: channel.clone(), force }).await.map(drop)
         };
-        let outcome = settled.await;
-        // A deletion ends no lease, and this one would keep workers from the name's next conversation.
-        _ = leased(LeaseOperation::Detach).await;
+        let outcome = deletion.await;
+        // A deletion ends no lease, and this one would keep workers away. So the detach may outlast the deadline.
+        let detached = io.ending_by(io.now() + io.timeout).call(leased(LeaseOperation::Detach));
+        io.within(io.deadline().saturating_duration_since(io.now()), detached).await;
         outcome
+    }
+
+    /// Gives the last position, or nothing if the conversation cannot be read. Deleting it is the only remedy then.
+    async fn end_and_report(&self, name: &str) -> Outcome<Option<Position>> {
+        let loaded = Conversation::loaded(&self.topic, name, Want::Last(0)).await;
+        let Some(mut conversation) = unless(&[Code::BadRequest, Code::Damaged], loaded)? else {
+            return Ok(None);
+        };
+        if conversation.transcript.position.life == 0 {
+            return Err(Failure::Refused(Code::NoSuchChannel.into()));
+        }
+        while conversation.transcript.current().is_some() {
+            end_some_turns(&mut conversation).await?;
+        }
+        self.report(&conversation, conversation.committed(), 0).await?;
+        Ok(Some(conversation.transcript.position))
     }
 }
 
