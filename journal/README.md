@@ -326,6 +326,7 @@ When you add an entry, add one line for it to the list where it belongs.
 - [1810](1810-the-last-measurements.md) Three nodes and Kafka both hold 2M a second, and the disk stalls Kafka beyond that.
 - [3540](3540-two-fresh-seeds.md) One failed seed was a status that hid a pledged excuse, and the other a flipped digit that fooled the judge.
 - [3695](3695-a-pledge-was-shown-as-an-excuse.md) A test killed a node whose excuse was only pledged, because one gauge answered two questions.
+- [3696](3696-a-node-hands-over-when-its-input-waits.md) One wait by the wall clock replaces the kernel's counts, and load is told from slowness.
 - [3780](3780-the-audit-log.md) The audit log goes to standard output, from where rights are checked, and counts what it drops.
 - [3700](3700-what-a-gap-still-destroyed.md) A restore is a gap, a gap puts off a turn's timeout and keeps `active_at`, and it begins at the last saved time.
 - [3781](3781-an-identity-provider-s-tokens.md) A provider's keys are fetched and kept, roles replace a token's own grants, and a token sees only its topics.

@@ -553,12 +553,15 @@ pub struct Health {
     /// How many millionths of the packets are lost on the best of its links.
     #[prost(uint32, tag = "172")]
     pub packet_loss: u32,
-    /// For how long its engine has lately waited for a core, in percent of the time that it ran.
-    #[prost(uint32, tag = "2603")]
-    pub core_wait_percent: u32,
     /// Its syncs are very slow, and a split's checkpoint might have to wait for another.
     #[prost(bool, tag = "3764")]
     pub is_unready_to_split: bool,
+    /// How late its ticks have lately been, or how long its clients have waited to be read, on average.
+    #[prost(uint32, tag = "173")]
+    pub input_wait_micros: u32,
+    /// How many sends a second it has lately taken as a leader.
+    #[prost(uint32, tag = "174")]
+    pub sends_per_second: u32,
 }
 
 /// Why a node that could lead prefers not to. A leader makes way for a voter whose reason comes earlier in this list.

@@ -14,6 +14,6 @@ pub mod offline;
 mod worker;
 
 pub use driver::{Distrusted, Driver};
-pub use node::{CoreUse, Credential, Leadership, Node, Start, Verified};
+pub use node::{Credential, Leadership, Node, Start, Verified, WorkerDelays};
 pub use runnel_shard::context::NodeView;
 pub use worker::{Mail, ShardLoad, Worker};

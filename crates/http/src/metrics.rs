@@ -105,6 +105,7 @@ const SIZES: &[(&str, &str, &str)] = &[
         "disk_slower_than_peers",
         "1 while others lead because its syncs have been slow.",
     ),
+    ("short_of_cpu", "short_of_cpu", "1 while others lead because its input has been waiting."),
     ("losing_packets", "losing_packets", "1 while others lead because it has been losing packets."),
     (
         "refuses_subjects",
@@ -289,6 +290,10 @@ impl Page<'_> {
         }
         for (name, source, help) in SIZES {
             status.counters.get(*source).map_or(Ok(()), |&size| self.gauge(name, help, size as f64))?;
+        }
+        if let Some(&micros) = status.counters.get("input_wait_micros") {
+            let help = "How late its ticks have lately been, or how long its clients have waited to be read.";
+            self.gauge("input_wait_seconds", help, micros as f64 / 1e6)?;
         }
         if let Some(&millis) = status.counters.get("read_wait_millis") {
             let help = "The longest that a client's read has now waited for the disk.";

@@ -29,7 +29,6 @@ use crate::kept_damage::{DamageWatch, Work};
 use crate::membership::Membership;
 use crate::network::{Dialled, Network, Poller};
 use crate::pace::Pace;
-use crate::scheduling::CoreMeter;
 use crate::threads::{
     Alarm, ControlBudget, Mailbox, Pausable, Paused, Scaling, Shared, Sleeper, Syncs, Urgency, WorkerThread,
     patience,
@@ -73,7 +72,6 @@ struct Engine<'scope, 'env> {
     news: Receiver<News>,
     sleeper: Sleeper,
     pace: Pace,
-    core_meter: CoreMeter,
     scaling: Scaling<'scope, 'env>,
     budget: ControlBudget,
     /// When the control step that is due was first put off for a straggler.
@@ -224,7 +222,6 @@ pub fn run(
                 news,
                 sleeper,
                 pace: Pace::new(),
-                core_meter: CoreMeter::start(),
                 scaling: Scaling::new(worker_threads, &all, config),
                 budget: ControlBudget::new(Instant::now()),
                 put_off_at: None,
@@ -435,9 +432,6 @@ impl Engine<'_, '_> {
     fn keep_house(&mut self, Shared { broker, network, disk, .. }: &mut Shared) -> Result<(), Error> {
         network.sweep(broker);
         network.report_packet_counts(broker);
-        if let Some(core_use) = self.core_meter.take() {
-            broker.set_core_use(core_use);
-        }
         broker.set_longest_read(disk.longest_read());
         let (messages, took) = self.store.read_totals();
         broker.set_read_totals(messages, took);

@@ -27,7 +27,14 @@ pub struct Pace {
     interval: Duration,
     adjusted_at: Instant,
     at_adjustment: Scheduling,
-    wait_share: f64,
+    shares: CoreShares,
+}
+
+/// For which shares of some period a thread has had a core, and has waited for one.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct CoreShares {
+    pub ran: f64,
+    pub waited: f64,
 }
 
 impl Pace {
@@ -37,7 +44,8 @@ impl Pace {
             interval: Duration::ZERO,
             adjusted_at: Instant::now(),
             at_adjustment: Scheduling::default(),
-            wait_share: 0.0,
+            // Where the system does not say, a wait must not be blamed on a lack of cores.
+            shares: CoreShares { ran: 1.0, waited: 0.0 },
         }
     }
 
@@ -47,17 +55,19 @@ impl Pace {
         if period >= ADJUSTMENT_PERIOD
             && let Some(totals) = Scheduling::of_this_thread()
         {
-            self.wait_share = (totals.waited - self.at_adjustment.waited).div_duration_f64(period);
-            let is_busy = (totals.ran - self.at_adjustment.ran).div_duration_f64(period) >= LONE_RUN_SHARE;
-            self.interval = next_interval(self.interval, self.wait_share, is_alone && is_busy);
+            let share = |total: Duration, earlier| total.saturating_sub(earlier).div_duration_f64(period);
+            let Scheduling { ran, waited, .. } = self.at_adjustment;
+            self.shares = CoreShares { ran: share(totals.ran, ran), waited: share(totals.waited, waited) };
+            let is_busy = self.shares.ran >= LONE_RUN_SHARE;
+            self.interval = next_interval(self.interval, self.shares.waited, is_alone && is_busy);
             self.adjusted_at = now;
             self.at_adjustment = totals;
         }
     }
 
-    /// The share of the last period for which this thread has waited for a core.
-    pub fn wait_share(&self) -> f64 {
-        self.wait_share
+    /// Those of the last period.
+    pub fn shares(&self) -> CoreShares {
+        self.shares
     }
 
     /// Sleeps for what is left of the interval, or of `spacing` until `due`. Sockets that fill meanwhile wake nobody.

@@ -1,43 +1,6 @@
 //! What Linux says of how a thread has been scheduled, and of how busy the cores are.
 
-use std::time::{Duration, Instant};
-
-use runnel_engine::CoreUse;
-
-/// The engine's use of its core is measured over so long.
-const SPAN: Duration = Duration::from_secs(2);
-
-/// Measures the calling thread's use of its core.
-pub struct CoreMeter {
-    began: Instant,
-    thread: Scheduling,
-    cores: CoreTimes,
-}
-
-impl CoreMeter {
-    pub fn start() -> CoreMeter {
-        let (thread, cores) = (Scheduling::of_this_thread(), CoreTimes::read());
-        CoreMeter {
-            began: Instant::now(),
-            thread: thread.unwrap_or_default(),
-            cores: cores.unwrap_or_default(),
-        }
-    }
-
-    /// Gives a span's result once that is over, and begins the next.
-    pub fn take(&mut self) -> Option<CoreUse> {
-        let earlier = (self.began.elapsed() >= SPAN).then(|| std::mem::replace(self, CoreMeter::start()))?;
-        let ran = self.thread.ran.saturating_sub(earlier.thread.ran);
-        // What a host steals from a running thread counts neither as its running nor as its waiting.
-        let stolen = ran.mul_f64(self.cores.stolen_per_used_since(earlier.cores));
-        Some(CoreUse {
-            span: self.began - earlier.began,
-            ran,
-            waited: self.thread.waited.saturating_sub(earlier.thread.waited) + stolen,
-            turns: self.thread.turns.saturating_sub(earlier.thread.turns) as u32,
-        })
-    }
-}
+use std::time::Duration;
 
 /// One thread's totals since it began.
 #[derive(Clone, Copy, Debug, Default)]
@@ -63,7 +26,6 @@ impl Scheduling {
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub struct CoreTimes {
     idle: u64,
-    stolen: u64,
     all: u64,
 }
 
@@ -92,17 +54,10 @@ impl CoreTimes {
                 columns.split(' ').flat_map(str::parse::<u64>).take(Self::COLUMNS).enumerate()
             {
                 times.all += ticks;
-                times.stolen += if column == Self::COLUMNS - 1 { ticks } else { 0 };
                 times.idle += if Self::IDLE_COLUMNS.contains(&column) { ticks } else { 0 };
             }
         }
         times
-    }
-
-    fn stolen_per_used_since(self, earlier: CoreTimes) -> f64 {
-        let used = |it: CoreTimes| it.all - it.idle - it.stolen;
-        self.stolen.saturating_sub(earlier.stolen) as f64
-            / used(self).saturating_sub(used(earlier)).max(1) as f64
     }
 
     /// The share of their time since `earlier` for which they were idle, unless none has been counted.
@@ -122,6 +77,5 @@ mod tests {
             "cpu  9 9 9 9 9 9 9 9 0 0\ncpu0 0 0 0 900 0 0 0 0 0 0\ncpu1 40 0 10 20 5 0 5 20 7 0\nintr 1 2";
         let times = CoreTimes::parse(stat, |core| core == 1);
         assert_eq!([times.idle_since(CoreTimes::default()), times.idle_since(times)], [Some(0.25), None]);
-        assert_eq!(times.stolen_per_used_since(CoreTimes::default()), 20.0 / 55.0);
     }
 }

@@ -21,6 +21,7 @@ use runnel_proto::NodeId;
 use runnel_shard::context::{PacketCounts, Peer, SyncTimes};
 
 use super::Node;
+use super::input_wait::{InputWait, WorkerDelays};
 use super::symptom::Symptom;
 
 /// A node declines to lead after one write that has waited this long for its sync, or many that have waited this long.
@@ -30,38 +31,12 @@ const DECLINES_FOR: Duration = Duration::from_secs(5);
 /// A shorter wait, or the loss of fewer millionths of the packets, is no gray failure however well the peers do.
 const SLOW_WRITE_MILLIS: u32 = 50;
 const NOTABLE_LOSS: u32 = 5_000;
-/// Nor is a shorter mean wait for a core, if the engine is idle for more than one part in so many of the time.
-const LONG_CORE_WAIT: Duration = Duration::from_millis(50);
-const IDLE_ONE_IN: u32 = 10;
 /// A node has a gray failure if it is so many times worse than most of its peers.
 const OUTLIER_FACTOR: u32 = 4;
 /// For how long a node stays reluctant after a gray failure: the first time, and after many relapses.
 const RELUCTANT_FOR: RangeInclusive<Duration> = Duration::from_secs(10)..=Duration::from_secs(320);
 /// Over about so many ticks the wait of writes is averaged for the peers.
 const AVERAGED_TICKS: u32 = 16;
-
-/// How the thread that runs the control step has been scheduled during some `span`.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct CoreUse {
-    pub span: Duration,
-    pub ran: Duration,
-    /// For how long it was ready to run, and had no core.
-    pub waited: Duration,
-    /// How often it was given a core.
-    pub turns: u32,
-}
-
-impl CoreUse {
-    fn wait_percent(self) -> u32 {
-        (100 * self.waited.as_micros() / self.ran.as_micros().max(1)).try_into().unwrap_or(u32::MAX)
-    }
-
-    /// A thread that is merely busy runs more than it waits. Its load would follow it to the next leader.
-    fn is_starved(self) -> bool {
-        let is_never_idle = self.ran + self.waited >= self.span - self.span / IDLE_ONE_IN;
-        self.waited > self.ran && (is_never_idle || self.waited >= LONG_CORE_WAIT * self.turns)
-    }
-}
 
 /// What a node has observed of its own disk, network and cores.
 pub struct Fitness {
@@ -70,8 +45,7 @@ pub struct Fitness {
     very_slow_syncs: Symptom,
     slower_syncs: Symptom,
     packet_loss: Symptom,
-    core_use: CoreUse,
-    starved_since: Option<Instant>,
+    pub input: InputWait,
     starvation: Symptom,
 }
 
@@ -83,8 +57,7 @@ impl Default for Fitness {
             very_slow_syncs: Symptom::new(DECLINES_FOR..=DECLINES_FOR),
             slower_syncs: Symptom::new(RELUCTANT_FOR),
             packet_loss: Symptom::new(RELUCTANT_FOR),
-            core_use: CoreUse::default(),
-            starved_since: None,
+            input: InputWait::default(),
             starvation: Symptom::new(RELUCTANT_FOR),
         }
     }
@@ -105,9 +78,19 @@ impl Node {
         }
     }
 
-    /// Takes what the system has counted over the last few seconds. A shorter span would take a hiccup for a failure.
-    pub fn set_core_use(&mut self, core_use: CoreUse) {
-        self.fitness.core_use = core_use;
+    /// Takes what the driver has measured. Call it about ten times a second.
+    pub fn set_worker_delays(&mut self, delays: WorkerDelays) {
+        self.fitness.input.workers = delays;
+    }
+
+    /// How late its ticks have lately been, or how long its clients have waited to be read, on average.
+    pub fn input_wait(&self) -> Duration {
+        self.fitness.input.mean()
+    }
+
+    /// Whether this node's input has lately waited much longer than its peers', and not because of its load.
+    pub(super) fn is_short_of_cpu(&self) -> bool {
+        self.fitness.starvation.is_confirmed(self.now)
     }
 
     pub(super) fn has_very_slow_syncs(&self) -> bool {
@@ -132,7 +115,7 @@ impl Node {
             Reluctance::Degraded if self.loses_packets() => {
                 Some("it has been losing packets, so it leads only where it must")
             }
-            Reluctance::Degraded if self.fitness.starvation.is_confirmed(self.now) => {
+            Reluctance::Degraded if self.is_short_of_cpu() => {
                 Some("it has been short of CPU, so it leads only where it must")
             }
             Reluctance::Degraded => Some("its syncs have been slow, so it leads only where it must"),
@@ -187,17 +170,15 @@ impl Node {
         let is_slower =
             waited_millis >= SLOW_WRITE_MILLIS && is_outlier(waited_millis, |it| it.write_wait_millis);
         let loses_more = loss >= NOTABLE_LOSS && is_outlier(loss, |it| it.packet_loss);
-        let core_use = self.fitness.core_use;
-        let is_starved =
-            core_use.is_starved() && is_outlier(core_use.wait_percent(), |it| it.core_wait_percent);
+        let healths = Vec::from_iter(peers.iter().map(|peer| peer.health));
 
+        let (has_handed_over, sends) = (self.is_short_of_cpu(), self.workers.local().counters.sends);
         let fitness = &mut self.fitness;
-        // A starved node's ticks are far apart. One more span lets its peers report trouble that they share.
-        fitness.starved_since = is_starved.then(|| fitness.starved_since.unwrap_or(now));
-        if fitness.starved_since.is_some_and(|since| now > since + core_use.span) {
+        fitness.input.observe(sends, now);
+        fitness.input.publish(&mut self.view.health);
+        if fitness.input.is_slow(&healths, has_handed_over, now) {
             fitness.starvation.confirm(now);
         }
-        self.view.health.core_wait_percent = core_use.wait_percent();
         fitness.slower_syncs.observe(is_slower, now);
         fitness.packet_loss.observe(loses_more, now);
         fitness.very_slow_syncs.observe(waited >= VERY_SLOW_WRITE, now);
@@ -229,10 +210,7 @@ impl Node {
     fn review_reluctance(&mut self) {
         let reluctance = if self.view.cluster.is_in_drained_zone(self.view.node) {
             Reluctance::Drained
-        } else if self.has_slower_syncs()
-            || self.loses_packets()
-            || self.fitness.starvation.is_confirmed(self.now)
-        {
+        } else if self.has_slower_syncs() || self.loses_packets() || self.is_short_of_cpu() {
             Reluctance::Degraded
         } else {
             Reluctance::None

@@ -19,6 +19,7 @@ mod guard;
 mod health;
 mod heartbeats;
 mod identity;
+mod input_wait;
 mod recovery;
 mod relay;
 mod relayed_marks;
@@ -44,8 +45,8 @@ use std::time::Duration;
 use runnel_proto::wire::Cluster;
 use runnel_proto::{NodeId, ShardId};
 
-pub use fitness::CoreUse;
 pub use guard::{Credential, Verified};
+pub use input_wait::WorkerDelays;
 pub use recovery::Start;
 
 use runnel_cluster::identity::Superseded;
@@ -284,6 +285,8 @@ impl Node {
             has_touched && self.workers.first().needs_tick_before(self.ticks.heartbeat_at(), &self.view, now)
         };
         self.ticks.is_quiet = self.ticks.is_quiet && !self.needs_every_tick() && !shards_need_tick();
+        // A tick that a quiet node has left out is not late.
+        self.fitness.input.expect_tick(self.ticks.next_at().max(now));
         Ok(())
     }
 

@@ -436,6 +436,8 @@ impl Node {
             ("reads_behind", (read_wait >= STALL).into()),
             ("disk_slow", (self.has_very_slow_syncs() || self.have_reads_suffered()).into()),
             ("disk_slower_than_peers", self.has_slower_syncs().into()),
+            ("short_of_cpu", self.is_short_of_cpu().into()),
+            ("input_wait_micros", self.input_wait().as_micros() as u64),
             ("losing_packets", self.loses_packets().into()),
             ("disk_stalled", self.is_disk_stalled().into()),
             ("clock_error_seconds", self.view.clock.leap_millis().unsigned_abs().div_ceil(1_000)),

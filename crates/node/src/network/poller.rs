@@ -56,6 +56,8 @@ pub struct Poller {
     clients_due_at: Instant,
     /// Connections that may have bytes to read. One that has been closed or moved since is skipped.
     clients_to_read: VecDeque<(usize, Instant)>,
+    /// The sum of the waits of those that have been read since the last report, and their number.
+    client_waits: (Duration, u32),
     nodes_to_read: Vec<usize>,
     pub(super) postponed: Postponed,
     /// The bytes of clients' frames that this part of the step has passed to the broker.
@@ -96,6 +98,7 @@ impl Poller {
             clients_due_at: clock.now(),
             clock,
             clients_to_read: VecDeque::new(),
+            client_waits: Default::default(),
             nodes_to_read: Vec::new(),
             postponed: Postponed::default(),
             parsed: 0,
@@ -264,6 +267,8 @@ impl Poller {
         while let Some((key, since)) =
             self.clients_to_read.pop_front_if(|_| total.max(self.parsed) < STEP_CLIENT_BYTES)
         {
+            let (sum, count) = self.client_waits;
+            self.client_waits = (sum + self.clock.now().saturating_duration_since(since), count + 1);
             broker.handle_behind(self.overload.after_wait(since, self.clock.now()));
             total += self.read_from(key, READ_BYTES, network, broker).max(1);
             if must_stop() || self.time_slice.is_over() {
@@ -274,6 +279,12 @@ impl Poller {
             broker.slow_down(id);
         }
         self.take_postponed(network, broker);
+    }
+
+    /// For how long clients have waited to be read since the last call, on average.
+    pub fn take_mean_client_wait(&mut self) -> Duration {
+        let (sum, count) = std::mem::take(&mut self.client_waits);
+        sum / count.max(1)
     }
 
     fn read_from(&mut self, key: usize, budget: usize, network: &Network, broker: &mut impl Broker) -> usize {

@@ -7,6 +7,8 @@ use std::sync::Arc;
 use std::thread::Scope;
 use std::time::{Duration, Instant};
 
+use runnel_engine::WorkerDelays;
+
 use super::balance::{self, Item};
 use super::policy::{self, Load, Policy, REVIEW_INTERVAL};
 use super::{Mailbox, Pausable, Paused, Sleeper, WorkerThread, worker};
@@ -78,11 +80,12 @@ impl<'scope, 'env> Scaling<'scope, 'env> {
         if now < self.reviewed_at + REVIEW_INTERVAL && for_replay.is_none() {
             return;
         }
+        report_delays(paused);
         let mean_step = |thread: &mut WorkerThread| thread.busy / std::mem::take(&mut thread.steps).max(1);
         let step = paused.workers.iter_mut().map(mean_step).sum::<Duration>() / paused.workers.len() as u32;
         let busy = self.measure(paused, now);
         let waiting =
-            paused.workers.iter_mut().map(|thread| thread.wait_share).sum::<f64>() / busy.len() as f64;
+            paused.workers.iter_mut().map(|thread| thread.shares.waited).sum::<f64>() / busy.len() as f64;
         let mut load = Load { workers: busy.len(), busy: busy.iter().sum(), waiting, step, idle: 1.0 };
         if load.is_light() && for_replay.is_none() && !self.config.shuffles_workers {
             self.policy = Policy::default();
@@ -205,6 +208,15 @@ impl<'scope, 'env> Scaling<'scope, 'env> {
             paused.shared.network.set_client_interval(&mut paused.workers.at(0).poller, Duration::ZERO);
         }
     }
+}
+
+fn report_delays(paused: &mut Paused) {
+    let mut delays = WorkerDelays::default();
+    for thread in paused.workers.iter_mut() {
+        delays.client_wait = delays.client_wait.max(thread.poller.take_mean_client_wait());
+        delays.run_share = delays.run_share.max(thread.shares.ran);
+    }
+    paused.shared.broker.set_worker_delays(delays);
 }
 
 impl Drop for Scaling<'_, '_> {

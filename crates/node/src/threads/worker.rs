@@ -17,7 +17,7 @@ use runnel_store::LogBuffer;
 use super::sleeper::{Alarm, Sleeper};
 use super::{Letter, Pausable, Shared, Urgency, policy};
 use crate::network::{ClientOutput, Lent, Poller};
-use crate::pace::Pace;
+use crate::pace::{CoreShares, Pace};
 
 const LENT: &str = "each of several threads has a worker between control steps";
 /// How long a worker sleeps when it has no deadline.
@@ -38,8 +38,7 @@ pub struct WorkerThread {
     /// The time that its steps have taken.
     pub busy: Duration,
     pub steps: u32,
-    /// The share of its recent time for which it has waited for a core.
-    pub wait_share: f64,
+    pub shares: CoreShares,
 }
 
 /// The loop of each thread but the engine's.
@@ -67,7 +66,7 @@ impl WorkerThread {
             told_alive_at: alarm_at,
             busy: Duration::ZERO,
             steps: 0,
-            wait_share: 0.0,
+            shares: CoreShares::default(),
         }
     }
 
@@ -98,7 +97,7 @@ impl WorkerThread {
     pub fn count_step(&mut self, took: Duration, pace: &Pace) {
         self.busy += took;
         self.steps += 1;
-        self.wait_share = pace.wait_share();
+        self.shares = pace.shares();
     }
 
     /// Heartbeats need a control step, so one worker without a core would otherwise cost the node all its shards.

@@ -467,7 +467,6 @@ impl World {
         self.tell_zone(id);
         self.reorganise_workers(id);
         self.report_packet_counts(id);
-        self.report_core_use(id);
         let process = self.nodes[id.0 as usize - 1].process.as_deref_mut().expect("it is running");
         let broker = &mut process.broker;
         let mut driver = Gatherer {

@@ -158,16 +158,6 @@ impl World {
         period.map_or(due, |period| period * due.as_nanos().div_ceil(period.as_nanos()) as u32)
     }
 
-    /// Work takes no time here, and arrives on average in the middle of a slow worker's period.
-    pub(super) fn report_core_use(&mut self, id: NodeId) {
-        let (node, span) = (&mut self.nodes[id.0 as usize - 1], std::time::Duration::from_secs(2));
-        let core_use = node.worker_period.map(|period| {
-            let turns = span.div_duration_f64(period) as u32;
-            runnel_engine::CoreUse { span, waited: span / 2, turns, ..Default::default() }
-        });
-        node.process.as_deref_mut().expect("it is running").broker.set_core_use(core_use.unwrap_or_default());
-    }
-
     fn wake_worker(&mut self, id: NodeId, index: usize, due: Moment) {
         let due = if index == 0 { self.when_first_worker_runs(id, due.max(self.now)) } else { due };
         let process = self.nodes[id.0 as usize - 1].process.as_deref_mut().expect("it is running");

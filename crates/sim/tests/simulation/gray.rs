@@ -114,6 +114,28 @@ fn a_leader_that_lacks_cpu_hands_over() {
     });
 }
 
+/// A runs once in 40 ms, as it would if it were frozen for most of each.
+#[test]
+fn a_busy_leader_whose_input_waits_hands_over_at_once_and_stays_away_while_it_does() {
+    play_in_zones(|world, client| {
+        let heavy_load_for = |world: &mut World, span: Duration| {
+            for step in 0..span.as_millis() * 4 {
+                world.send(client, &Subject::new("default", &format!("load-{}", step % 300)), 10);
+                world.run_for(Duration::from_micros(250));
+            }
+        };
+        heavy_load_for(world, seconds(3));
+        world.slow_worker(A, Some(Duration::from_millis(40)));
+        heavy_load_for(world, seconds(2));
+        assert_eq!((world.leader(SHARD), world.gauge(A, "short_of_cpu")), (Some(B), 1));
+        load_for(world, client, seconds(30));
+        assert_eq!(world.leader(SHARD), Some(B), "the shard has returned to a node that still waits");
+        world.slow_worker(A, None);
+        load_for(world, client, seconds(20));
+        assert_eq!(world.leader(SHARD), Some(A));
+    });
+}
+
 #[test]
 fn a_shortage_of_cpu_that_all_nodes_share_is_blamed_on_none() {
     play_in_zones(|world, client| {

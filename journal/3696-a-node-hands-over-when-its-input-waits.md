@@ -1,0 +1,35 @@
+# A node hands over when its input waits
+
+**Problem.** A node that was frozen for 80% of every 40 ms kept its shards, and hundreds of thousands of sends failed. The old rule asked the kernel whether the
+engine had waited for a core more than it ran. A frozen thread does neither, and a slower processor or unreported steal looks like running.
+
+**The rule now** has one measure, by the wall clock: the higher of a tick's lateness and the clients' mean wait to be read. It replaces `CoreUse` and the estimate of steal.
+
+The hard part is to tell a slow node from one that has too much load, because load follows the shards.
+
+| Way to tell | Verdict |
+|---|---|
+| By waits alone | An earlier trial doubled the failed sends beside a hot shard, which took its trouble along. |
+| The node takes at most 1.1 times its peers' sends | That was the trial's rule. It never moves the shards of a frozen node that has the only busy channel. And in an even overload, the first node to tip would give all its load to the others. |
+| **Its workers run for under half of the time, or it takes a fifth fewer sends than busy peers** | The first covers freezes, quotas, other programs and reported steal. The second covers a thread that seems to run and gets little done. A node that runs freely and does its share is merely loaded. |
+
+Three details came from reading the code, not from failures:
+
+- A quiet node leaves out ticks, so a tick's due time can lie in the past without anything being late. The lateness is counted from what the last turn planned.
+- A quiet node needs 25 ms for 4 s, since a laptop or a shared machine often wakes it late and no backlog builds.
+- A node that has handed over is quiet for that very reason. By the quiet limit it would get its shards back after 13 s, so it keeps the busy limit until it is well.
+
+## Measured
+
+Six nodes with one core each and their folders in memory took 270,000 messages a second, and node 2 was frozen for 80% of each 40 ms from second 3 on. These are development builds, one run each.
+The generator's one core was full, so a healthy second's p99 of 50 to 180 ms is its own.
+
+| | `6ce9ddb5` | With the rule |
+|---|---|---|
+| The leaders leave | Never | Within a second |
+| Failed sends | 351,599 | 0 |
+| Longest wait | Infinite | 950 ms |
+| Worst second's p99 from 2 s on | Infinite | 160 ms |
+| Cores that the host took | 0.26 | 0.11 |
+
+The simulator needs no report from its driver any more, since a slow worker's ticks are really late there.
