@@ -6,4 +6,6 @@
 
 **What it means.** No data was deleted, and the two voters with copies both knew. Whether the third could keep the shard from electing, or the audit asks too much, has not been worked out.
 
-**Test.** `a_node_that_has_missed_splits_keeps_its_replica_until_all_voters_know_of_the_move` is expected to fail.
+**Test.** `a_node_that_has_missed_splits_keeps_its_replica_until_all_voters_know_of_the_move` was expected to fail. The seed takes another course since [3700](3700-what-a-gap-still-destroyed.md), so the bug has no test now.
+
+**For a script.** The dropped replica only passed its id on to a child. Its shard had left the node before it was split off, a later child had moved back, and one voter of the shard had missed the same split. No script has steered placement that far.

@@ -420,9 +420,8 @@ fn a_node_that_has_missed_a_split_helps_the_lower_half_while_the_upper_is_out_of
     outcome.expect("the lower half does not serve");
 }
 
-/// This bug is open, and is among the known issues.
+/// This seed no longer meets the bug of journal 3011, which is still among the known issues.
 #[test]
-#[should_panic(expected = "a replica was deleted while its shard needed it")]
 fn a_node_that_has_missed_splits_keeps_its_replica_until_all_voters_know_of_the_move() {
     runnel_sim::simulate(2_000_003_620_022);
 }
