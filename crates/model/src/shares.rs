@@ -27,7 +27,17 @@ impl Shares {
 
     /// Whether a subject would use little with `amount` more. Clients without a token can't be told apart, so they pass.
     pub fn is_modest(&self, subject: SubjectId, amount: usize, modest: usize) -> bool {
-        subject == SubjectId::NO_TOKEN || self.by_subject.get(&subject).unwrap_or(&0) + amount <= modest
+        subject == SubjectId::NO_TOKEN || self.of(subject) + amount <= modest
+    }
+
+    /// How much a subject uses.
+    pub fn of(&self, subject: SubjectId) -> usize {
+        self.by_subject.get(&subject).copied().unwrap_or(0)
+    }
+
+    /// How much all subjects use.
+    pub fn total(&self) -> usize {
+        self.total
     }
 
     /// Counts what a subject has taken or, if `change` is negative, given back.

@@ -9,6 +9,7 @@ mod broker;
 mod buffered;
 mod connection;
 mod frames;
+mod intake;
 mod nodes;
 mod output;
 mod poller;
@@ -44,6 +45,7 @@ use crate::versions::Complaints;
 use crate::{Config, Limits};
 pub use broker::{Broker, Lent};
 use connection::{Connection, Connections, Party, Totals, key_of};
+use intake::Intake;
 use nodes::Peer;
 pub use output::ClientOutput;
 use poller::LISTENER;
@@ -77,6 +79,7 @@ pub struct Network {
     /// How many clients have been welcomed.
     welcomed: usize,
     totals: Totals,
+    intake: Arc<Intake>,
     /// What the broker was last told.
     was_short_of_buffers: bool,
     own_ip: IpAddr,
@@ -95,6 +98,8 @@ pub struct Network {
     unassigned: Vec<usize>,
     /// Clients whose output the control step leaves for their workers to write.
     left_staged: Vec<usize>,
+    /// Clients whose frames have waited for room, and which their workers may read again.
+    left_admitted: Vec<usize>,
     /// Gets the result of each dial, on another thread.
     report_dial: Arc<dyn Fn(Dialled) + Send + Sync>,
     peers: BTreeMap<(NodeId, Lane), Peer>,
@@ -136,6 +141,7 @@ impl Network {
             lobby: Lobby::new(),
             welcomed: 0,
             totals: Totals::default(),
+            intake: Intake::new(&config.limits),
             was_short_of_buffers: false,
             own_ip,
             node,
@@ -147,6 +153,7 @@ impl Network {
             others_to_read: VecDeque::new(),
             unassigned: Vec::new(),
             left_staged: Vec::new(),
+            left_admitted: Vec::new(),
             report_dial: Arc::new(report_dial),
             peers: BTreeMap::new(),
             clients_so_far: 0,
@@ -169,14 +176,17 @@ impl Network {
         self.now
     }
 
-    /// Whether some socket has been left with bytes that only the control step reads.
+    /// Whether some socket has been left with bytes that only the control step reads, or admits.
     pub fn has_input(&self) -> bool {
-        !self.others_to_read.is_empty() || !self.strangers_to_read.is_empty() || self.is_knocked_at
+        !self.others_to_read.is_empty()
+            || !self.strangers_to_read.is_empty()
+            || self.is_knocked_at
+            || self.intake.may_admit()
     }
 
     /// Whether connections together hold so much that the control step must act.
     pub fn is_over_limit(&self) -> bool {
-        self.totals.half_sent.get() > self.limits.half_sent_bytes
+        self.has_too_much_unreserved()
             || self.totals.buffered.get() > self.limits.buffered_bytes
             || self.is_short_of_buffers() && !self.was_short_of_buffers
     }
@@ -228,6 +238,7 @@ impl Network {
                 break;
             }
         }
+        self.admit_waiting();
         self.shed_half_sent(broker);
         broker.check_probes(|id, span| {
             let connection = self.connections.get_mut(key_of(id));
@@ -404,7 +415,8 @@ impl Network {
     /// Closes what has been silent too long. The broker sees to clients.
     pub fn sweep(&mut self, broker: &mut Node) {
         self.hurry(broker);
-        self.tell_postponed(broker);
+        self.tell_held_back(broker);
+        self.close_stalled(broker);
         self.recount_buffered(broker);
         let is_silent = |connection: &Connection| {
             !matches!(connection.party, Party::Client(_) | Party::Unknown)

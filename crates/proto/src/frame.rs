@@ -184,10 +184,15 @@ pub fn is_complete(received: &[u8]) -> Result<bool, Error> {
     Ok(complete_length(received, MAX_FRAME_BYTES)?.is_some())
 }
 
+/// The length that the first frame claims, once its first four bytes are there.
+#[inline]
+pub fn claimed_length(received: &[u8]) -> Option<usize> {
+    received.first_chunk::<LENGTH_BYTES>().map(|length| u32::from_be_bytes(*length) as usize)
+}
+
 /// The length of the first frame, if all of it is there.
 fn complete_length(received: &[u8], most: usize) -> Result<Option<usize>, Error> {
-    let Some(length) = received.first_chunk::<LENGTH_BYTES>() else { return Ok(None) };
-    let length = u32::from_be_bytes(*length) as usize;
+    let Some(length) = claimed_length(received) else { return Ok(None) };
     if length > most {
         let message = format!("a frame may have {most} bytes, and this one claims {length}");
         return Err(Error::new(Code::BadFrame, message));

@@ -180,23 +180,6 @@ impl Network {
         }
     }
 
-    /// Closes connections if there is too much. The slowest go first, and enough of them that this is seldom needed.
-    pub(super) fn shed_half_sent(&mut self, broker: &mut Node) {
-        if self.totals.half_sent.get() <= self.limits.half_sent_bytes {
-            return;
-        }
-        let holders = self.connections.iter_mut().filter(|(_, connection)| connection.half_sent > 0);
-        let mut holders: Vec<_> = holders.map(|(key, connection)| (connection.half_sent_at, key)).collect();
-        holders.sort_unstable();
-        for (_, key) in holders {
-            if self.totals.half_sent.get() <= self.limits.half_sent_bytes / 8 * 7 {
-                break;
-            }
-            let why = "half-sent frames have filled --max-half-sent-bytes, and this connection's was among the oldest";
-            self.refuse(key, Error::new(Code::Overloaded, why), broker);
-        }
-    }
-
     /// Refuses the clients and strangers that have had their time.
     pub(super) fn hurry(&mut self, broker: &mut Node) {
         let late = self.connections.iter_mut().filter(|(_, connection)| {

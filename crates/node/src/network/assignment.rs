@@ -63,6 +63,11 @@ impl Network {
                 pollers[worker].to_write.push(key);
             }
         }
+        while let Some(key) = self.left_admitted.pop() {
+            if let Some(worker) = self.connections.worker(key) {
+                pollers[worker].queue(key, self.connections.at(key));
+            }
+        }
     }
 
     /// Takes a connection from its worker. Another must [adopt](Network::adopt) it.

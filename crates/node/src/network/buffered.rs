@@ -59,7 +59,9 @@ impl Network {
 
 /// Takes each connection's bytes, subject and key. Those without a subject are leaving anyway, and go first.
 /// After them, the next to go is always the largest connection of the subject that then has the most.
-fn order_of_closing(mut holders: Vec<(usize, Option<SubjectId>, usize)>) -> impl Iterator<Item = usize> {
+pub(super) fn order_of_closing(
+    mut holders: Vec<(usize, Option<SubjectId>, usize)>,
+) -> impl Iterator<Item = usize> {
     holders.sort_unstable();
     let mut sums = BTreeMap::new();
     for (bytes, subject, _) in &mut holders {

@@ -16,6 +16,7 @@ use slab::Slab;
 
 use super::Broker;
 use super::frames::Rest;
+use super::intake::Admission;
 use crate::limits::{KEY_BITS, Share};
 use crate::link::Link;
 use crate::lobby::Ticket;
@@ -51,6 +52,7 @@ pub(super) enum Ending {
 /// The sums over all connections.
 #[derive(Default)]
 pub(super) struct Totals {
+    /// Without the frames that have a reservation.
     pub half_sent: Total,
     pub buffered: Total,
 }
@@ -95,9 +97,13 @@ pub(super) struct Connection {
     pub is_rejected: bool,
     /// Once its access token has been verified.
     pub share: Option<Share>,
-    /// What has come of its next frame, and since when.
+    /// What it has in memory of frames that have no reservation.
     pub half_sent: usize,
-    pub half_sent_at: Instant,
+    /// Since when it has had an unfinished frame without finishing any.
+    pub half_sent_at: Option<Instant>,
+    pub admission: Admission,
+    /// When a worker last read some of its bytes, or its frame was admitted.
+    pub read_at: Instant,
     /// When the client was last told that an unfinished frame of its own is still arriving.
     pub progress_told_at: Instant,
     /// Of a frame that has been postponed.
@@ -130,7 +136,9 @@ impl Connection {
             is_rejected: false,
             share: None,
             half_sent: 0,
-            half_sent_at: now,
+            half_sent_at: None,
+            admission: Admission::NotNeeded,
+            read_at: now,
             progress_told_at: now,
             rest: None,
             queued: false,
@@ -173,15 +181,15 @@ impl Connection {
             // One byte could keep the memory of the largest frame before it.
             self.link.received = self.link.received[..].into();
         }
-        let bytes = bytes + self.rest.as_ref().map_or(0, |rest| rest.bytes);
-        if has_progressed || self.half_sent == 0 {
-            self.half_sent_at = now;
-        }
-        totals.half_sent.set(&mut self.half_sent, bytes);
+        let since = self.half_sent_at.filter(|_| !has_progressed).unwrap_or(now);
+        self.half_sent_at = (bytes > 0 || self.rest.is_some()).then_some(since);
+        let unreserved = if matches!(self.admission, Admission::Reserved(_)) { 0 } else { bytes };
+        let postponed = self.rest.as_ref().map_or(0, |rest| rest.unreserved_bytes());
+        totals.half_sent.set(&mut self.half_sent, unreserved + postponed);
     }
 
     pub fn drop_input(&mut self, totals: &Totals) {
-        (self.link.received, self.rest) = Default::default();
+        (self.link.received, self.rest, self.admission, self.half_sent_at) = Default::default();
         totals.half_sent.set(&mut self.half_sent, 0);
     }
 

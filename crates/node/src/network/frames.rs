@@ -18,6 +18,7 @@ use runnel_proto::wire::Request;
 use runnel_proto::{Code, Error};
 
 use super::connection::{Connection, Ending, Party};
+use super::intake::Reservation;
 use super::poller::tell_progress;
 use super::{Broker, Network, Poller};
 use crate::time_slice::{self, TimeSlice};
@@ -40,7 +41,8 @@ const PARTS: [(&[u32], usize); 3] = [
 pub(super) struct Rest {
     items: Items<Request>,
     /// Of the whole frame, which stays in memory.
-    pub(super) bytes: usize,
+    bytes: usize,
+    reservation: Option<Reservation>,
 }
 
 #[derive(Default)]
@@ -65,6 +67,10 @@ impl Postponed {
 }
 
 impl Rest {
+    pub(super) fn unreserved_bytes(&self) -> usize {
+        if self.reservation.is_some() { 0 } else { self.bytes }
+    }
+
     /// Has `take_one` take each request of the next slice, and says how many bytes that was.
     fn slice(
         &mut self,
@@ -118,8 +124,8 @@ fn count_down(mut message: &[u8], path: &[u32], left: &mut usize) -> Option<()> 
 
 impl Network {
     /// Keeps the clients whose frames wait for long from taking the node for dead, since their pings wait too.
-    pub(super) fn tell_postponed(&mut self, broker: &mut Node) {
-        for (_, connection) in self.connections.iter_mut().filter(|(_, it)| it.rest.is_some()) {
+    pub(super) fn tell_held_back(&mut self, broker: &mut Node) {
+        for (_, connection) in self.connections.iter_mut().filter(|(_, it)| it.is_held_back()) {
             tell_progress(connection, self.now, broker);
         }
     }
@@ -135,7 +141,8 @@ impl Poller {
         frame: Bytes,
         broker: &mut impl Broker,
     ) -> Result<(), Error> {
-        let mut rest = Rest { bytes: frame.len(), items: frame::items(frame) };
+        let reservation = connection.take_reservation();
+        let mut rest = Rest { bytes: frame.len(), items: frame::items(frame), reservation };
         if rest.bytes <= SLICE_BYTES && !self.time_slice.is_over() {
             self.parsed += rest.slice(|requests| broker.handle_request(id, requests))?;
         }
@@ -206,7 +213,7 @@ mod tests {
             let call = Call { shard: 1, kind: Some(kind), ..Call::default() };
             let frame = ClientFrame { requests: vec![Request { kind: Some(request::Kind::Call(call)) }] };
             let frame = Bytes::from(prost::Message::encode_to_vec(&frame));
-            Rest { bytes: frame.len(), items: frame::items(frame) }.slice(decode).is_ok()
+            Rest { bytes: frame.len(), items: frame::items(frame), reservation: None }.slice(decode).is_ok()
         };
         assert!(is_taken(append(MAX_APPENDED, MAX_HEADERS)));
         assert_eq!(
@@ -220,7 +227,7 @@ mod tests {
         let slices = |kind: request::Kind, count| {
             let frame = ClientFrame { requests: vec![Request { kind: Some(kind) }; count] };
             let frame = Bytes::from(prost::Message::encode_to_vec(&frame));
-            let mut rest = Rest { bytes: frame.len(), items: frame::items(frame) };
+            let mut rest = Rest { bytes: frame.len(), items: frame::items(frame), reservation: None };
             let next = || {
                 let mut count = 0;
                 rest.slice(|requests| decode(requests).inspect(|()| count += 1)).unwrap();

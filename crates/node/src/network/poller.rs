@@ -222,7 +222,7 @@ impl Poller {
     pub(super) fn queue(&mut self, key: usize, connection: &mut Connection) {
         match connection.party {
             _ if !connection.readable || connection.queued => return,
-            Party::Client(_) if connection.unsent > CLIENT_BACKLOG_BYTES || connection.rest.is_some() => {
+            Party::Client(_) if connection.unsent > CLIENT_BACKLOG_BYTES || connection.is_held_back() => {
                 return;
             }
             Party::Node(_) => self.nodes_to_read.push(key),
@@ -297,13 +297,14 @@ impl Poller {
                 let ending = connection.flush(broker, &network.totals).err();
                 poller.for_control.endings.extend(ending.map(|ending| (key, ending)));
             }
-            while connection.readable && total < budget && connection.rest.is_none() {
+            while connection.readable && total < budget && !connection.is_held_back() {
                 if matches!(connection.party, Party::Node(_)) && connection.link.received.is_empty() {
                     connection.link.received = std::mem::take(&mut poller.spare_for_nodes);
                 }
+                let most = network.read_size(connection);
                 let count = match std::mem::take(&mut connection.has_early_frames) {
                     true => 0,
-                    false => connection.read(&mut poller.scratch).map_err(|_| Ending::Broken)?,
+                    false => connection.read(&mut poller.scratch[..most]).map_err(|_| Ending::Broken)?,
                 };
                 total += count;
                 let (unparsed, now) = (connection.link.received.len(), poller.clock.keep_up(broker));
@@ -316,6 +317,7 @@ impl Poller {
                 poller.parse(key, connection, network, broker).map_err(Ending::Rejected)?;
                 connection.count_half_sent(unparsed, now, &network.totals);
                 if count > 0 {
+                    connection.read_at = now;
                     tell_progress(connection, now, broker);
                 }
             }
@@ -340,6 +342,7 @@ impl Poller {
                 {
                     self.take_frame(key, connection, id, frame, broker)?;
                 }
+                connection.seek_admission(&network.intake, self.clock.now());
             }
             Party::Node(node) => {
                 let received = &mut connection.link.received;
@@ -359,8 +362,8 @@ impl Poller {
 /// that frame, and it cannot see how much has left its buffers, so it would take the node for dead.
 pub(super) fn tell_progress(connection: &mut Connection, now: Instant, broker: &mut impl Broker) {
     if let Party::Client(id) = connection.party
-        && connection.half_sent > 0
-        && now >= connection.half_sent_at.max(connection.progress_told_at) + PROGRESS_INTERVAL
+        && let Some(since) = connection.half_sent_at
+        && now >= since.max(connection.progress_told_at) + PROGRESS_INTERVAL
     {
         connection.progress_told_at = now;
         broker.handle_ping(id);

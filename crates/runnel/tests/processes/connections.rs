@@ -3,15 +3,18 @@
 use std::io::{Read, Write};
 use std::net::{SocketAddr, TcpStream};
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::{Arc, Barrier, mpsc};
 use std::time::{Duration, Instant};
 use std::{fs, thread};
 
+use futures_util::future::try_join_all;
 use runnel_bench::cluster::secured;
 use runnel_client::limits::{MAX_FRAME_BYTES, MAX_MESSAGE_BYTES};
 use runnel_client::{Code, NodeId};
 use runnel_proto::frame::{self, Caller};
 use runnel_proto::wire::{Credit, Empty, Request, event, request};
 
+use crate::harness::guarded::{Guarded, hello_with, talk};
 use crate::harness::wire::{Socket, hello};
 use crate::harness::*;
 
@@ -196,7 +199,7 @@ async fn callers_that_keep_silent_displace_each_other_and_lock_nobody_out() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn half_sent_frames_are_limited_in_all_and_the_oldest_go() {
+async fn half_sent_frames_are_limited_in_all_and_stalled_ones_go() {
     for tls in [false, true] {
         let cluster = start(3, tls, "--max-half-sent-bytes 8MiB");
         let (traffic, address) = (Traffic::start(&cluster).await, cluster.address(NODE));
@@ -214,6 +217,59 @@ async fn half_sent_frames_are_limited_in_all_and_the_oldest_go() {
         assert_answers(&mut idle);
         traffic.finish().await;
     }
+}
+
+#[test]
+fn large_frames_that_do_not_fit_together_take_turns_and_no_connection_is_closed() {
+    let mut writer = frame::Writer::default();
+    // Credit for a shard that is not open is read and dropped.
+    let credit = Credit { channel: vec![b'x'; MAX_MESSAGE_BYTES].into(), ..Credit::default() };
+    writer.push(&Request { kind: Some(request::Kind::Credit(credit)) });
+    let large = writer.take();
+    for (tls, workers) in [(false, 1), (true, 3)] {
+        let cluster = start(1, tls, &format!("--max-half-sent-bytes 8MiB --workers {workers}"));
+        let (address, all_connected) = (cluster.address(NODE), Barrier::new(40));
+        let upload = || {
+            let mut socket = welcomed(address);
+            all_connected.wait();
+            for piece in large.chunks(50_000) {
+                socket.write(piece);
+                thread::sleep(Duration::from_millis(10));
+            }
+            socket.request(request::Kind::Status(Default::default()));
+            socket.expect(|event| matches!(event, event::Kind::Status(_)).then_some(()));
+        };
+        thread::scope(|scope| (0..40).for_each(|_| drop(scope.spawn(upload))));
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_subject_whose_frames_trickle_in_keeps_no_other_s_large_sends_waiting() {
+    let guarded = Guarded::start(1, &["--max-half-sent-bytes", "8MiB"]);
+    let (token, is_done) = (guarded.token("mallory", &talk("")), Arc::new(AtomicBool::new(false)));
+    let ((begin, begun), done) = (mpsc::channel(), is_done.clone());
+    let alice = guarded.stranger().token(guarded.token("alice", &talk(""))).connect().await.unwrap();
+    let send = tokio::spawn(async move {
+        tokio::task::spawn_blocking(move || begun.recv()).await.unwrap().unwrap();
+        let sent = try_join_all((0..8).map(|_| alice.send("chat", random_body(MAX_MESSAGE_BYTES)))).await;
+        done.store(true, Ordering::Relaxed);
+        sent
+    });
+    tokio::task::block_in_place(|| {
+        let hoarders = [MAX_FRAME_BYTES, 1 << 20, 256 << 10].repeat(8).into_iter().map(|length| {
+            let mut socket = guarded.greet(&hello_with(&token));
+            socket.expect(|event| matches!(event, event::Kind::Welcome(_)).then_some(()));
+            socket.write(&(length as u32).to_be_bytes());
+            socket
+        });
+        let mut hoarders = Vec::from_iter(hoarders);
+        begin.send(()).unwrap();
+        while !is_done.load(Ordering::Relaxed) {
+            hoarders.iter_mut().for_each(|socket| socket.write(&[0]));
+            thread::sleep(Duration::from_millis(100));
+        }
+    });
+    send.await.unwrap().unwrap();
 }
 
 #[tokio::test(flavor = "multi_thread")]
