@@ -65,7 +65,8 @@ spec:
       labels:
         app.kubernetes.io/name: runnel
     spec:
-      terminationGracePeriodSeconds: 30
+      # The hook's 5 s, and the 26 s that a stop may take.
+      terminationGracePeriodSeconds: 35
       # The service's own variables would begin with RUNNEL_ too.
       enableServiceLinks: false
       automountServiceAccountToken: false
@@ -132,6 +133,10 @@ spec:
               containerPort: 7400
             - name: http
               containerPort: 7480
+          # A node closes its HTTP port at SIGTERM, so proxies must first have heard that the pod is going.
+          lifecycle:
+            preStop:
+              exec: { command: [sleep, "5"] }
           # This passes while the node looks for its cluster and replays its log.
           startupProbe:
             httpGet: { path: /healthz, port: http, scheme: HTTPS }
