@@ -6,9 +6,9 @@
 //! 2. The waiting sends of different channels take turns, so a runaway channel delays mostly itself.
 //! 3. Once the node has stopped complaining, the window grows by one with each stored send, as in TCP's slow start.
 //! 4. If the application keeps sending faster than that, no queue can help. [`Pressure`] finds this out, and new sends
-//!    to the channels that are behind are then refused at once.
+//!    to the channels that are behind are then refused at once. So are the sends that have waited for 1.5 s.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use runnel_proto::{Code, Error};
@@ -30,6 +30,9 @@ const RISING_SAMPLES: u32 = 5;
 const OVERLOAD_LINGERS: Duration = Duration::from_secs(2);
 /// Under pressure, a channel that has had sends waiting for this long takes no more until they have left.
 const MAX_TIME_BEHIND: Duration = Duration::from_millis(400);
+/// Under pressure, a send waits in the client for no longer than this. Finding the pressure takes longer, so the first
+/// sends of an overload wait for up to 2.5 s.
+const MAX_WAIT: Duration = Duration::from_millis(1_500);
 
 /// The sends of one session that wait for their turn, and how many may be in flight meanwhile.
 #[derive(Debug)]
@@ -112,6 +115,11 @@ impl<T> Throttle<T> {
     /// Some of the waiting sends, in the order in which the application made them.
     pub fn ids_where(&self, wanted: impl Fn(&T) -> bool) -> Vec<CallId> {
         self.waiting.iter().filter(|(_, it)| wanted(&it.send)).map(|(&id, _)| id).collect()
+    }
+
+    /// The waiting sends whose ids are below `limit`, lowest first.
+    pub fn older_than(&self, limit: CallId) -> impl Iterator<Item = (CallId, &T)> {
+        self.waiting.range(..limit).map(|(&id, it)| (id, &it.send))
     }
 
     /// Has a new send wait. `previous` is the send before it in its channel. Ids must rise.
@@ -207,18 +215,31 @@ impl<T> Throttle<T> {
 
 /// Tells an application that keeps sending faster than the nodes can take from one that has sent a burst, or that
 /// bounds its unanswered sends. Only the first has more and more of them, for seconds on end.
-#[derive(Debug, Default)]
-pub struct Pressure {
+///
+/// A `Mark` is whatever tells the client's earlier sends from its later ones.
+#[derive(Debug)]
+pub struct Pressure<Mark> {
     overloaded_until: Option<Instant>,
     next_sample_at: Option<Instant>,
     /// The record of unanswered calls in this overload, and how many samples have set one.
     most_unanswered: usize,
     rises: u32,
+    /// Of each recent `slow_down`.
+    marks: VecDeque<(Instant, Mark)>,
 }
 
-impl Pressure {
-    /// A node has said `slow_down`, while the client has so many unanswered calls.
-    pub fn slow_down(&mut self, now: Instant, unanswered: usize) {
+impl<Mark> Default for Pressure<Mark> {
+    fn default() -> Self {
+        let marks = VecDeque::new();
+        Pressure { overloaded_until: None, next_sample_at: None, most_unanswered: 0, rises: 0, marks }
+    }
+}
+
+impl<Mark: Copy> Pressure<Mark> {
+    /// A node has said `slow_down`, while the client has so many unanswered calls, and has made its sends up to `mark`.
+    /// Gives the mark before which the sends that wait for that node have waited too long, if the client is under pressure.
+    /// Only a node that is serving says this, so no send is refused for having waited out a failover.
+    pub fn slow_down(&mut self, now: Instant, unanswered: usize, mark: Mark) -> Option<Mark> {
         if !self.is_overloaded(now) {
             *self = Pressure::default();
         }
@@ -230,6 +251,12 @@ impl Pressure {
                 self.rises += 1;
             }
         }
+        self.marks.push_back((now, mark));
+        let is_old = |&(at, _): &(Instant, Mark)| now >= at + MAX_WAIT;
+        while self.marks.get(1).is_some_and(is_old) {
+            self.marks.pop_front();
+        }
+        self.marks.front().filter(|it| is_old(it) && self.rises >= RISING_SAMPLES).map(|&(_, mark)| mark)
     }
 
     fn is_overloaded(&self, now: Instant) -> bool {

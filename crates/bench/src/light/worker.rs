@@ -84,7 +84,7 @@ pub struct Worker {
     /// By [`SessionId`].
     sessions: Vec<Session>,
     /// By agent.
-    pressures: Vec<Pressure>,
+    pressures: Vec<Pressure<Moment>>,
     /// The channels that each session holds, by [`SessionId`].
     holds: Vec<Vec<ChannelId>>,
     by_token: HashMap<(SessionId, u64), ChannelId>,
@@ -438,7 +438,16 @@ impl Worker {
                 session.slow_down(self.instant);
             }
         }
-        self.pressures[link.agent()].slow_down(self.instant, unanswered);
+        let Some(limit) = self.pressures[link.agent()].slow_down(self.instant, unanswered, self.now) else {
+            return;
+        };
+        for (id, _) in
+            Vec::from_iter(self.routing.sessions_beside(link).filter(|&(_, is_on_link)| is_on_link))
+        {
+            while let Some(message) = self.sessions[id.0 as usize].next_expired(limit) {
+                self.give_up(message, End::Shed);
+            }
+        }
     }
 
     fn on_opened(&mut self, session: SessionId, invites: bool) {

@@ -67,6 +67,11 @@ impl Waits {
         sum
     }
 
+    /// The longest of the waits that have ended, if any has.
+    pub fn longest_ended_ms(&self) -> Option<f64> {
+        (!self.ended.is_empty()).then(|| self.ended.max() as f64 / 1000.0)
+    }
+
     /// `None` if there were no waits.
     pub fn quantile_ms(&self, quantile: f64) -> Option<f64> {
         let rank = (quantile * self.begun as f64).ceil() as u64;

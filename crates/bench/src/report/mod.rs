@@ -127,6 +127,8 @@ struct Period {
     p50_ms: Option<f64>,
     p99_ms: Option<f64>,
     max_ms: Option<f64>,
+    /// Without the sends that failed, each of which counts as an infinite wait in `max_ms`.
+    delivered_max_ms: Option<f64>,
     bystander_p99_ms: Option<f64>,
     generator_lag_p99_ms: Option<f64>,
     generator_cores: Option<f64>,
@@ -331,6 +333,7 @@ impl Period {
             p50_ms: all.quantile_ms(0.5),
             p99_ms: all.quantile_ms(0.99),
             max_ms: all.quantile_ms(1.0),
+            delivered_max_ms: all.longest_ended_ms(),
             bystander_p99_ms: Waits::sum(seconds.iter().map(|second| &second.bystanders)).quantile_ms(0.99),
             generator_lag_p99_ms: Waits::sum(seconds.iter().map(|second| &second.lag)).quantile_ms(0.99),
             generator_cores,

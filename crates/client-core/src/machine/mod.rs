@@ -130,7 +130,7 @@ pub struct Machine {
     /// Calls that wait for the cluster's description.
     unrouted: BTreeMap<CallId, Box<Call>>,
     pipelines: Pipelines,
-    pressure: Pressure,
+    pressure: Pressure<CallId>,
     room_waiters: BTreeMap<CallId, RoomWaiter>,
     has_room_timer: bool,
     writers: Writers,

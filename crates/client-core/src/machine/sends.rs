@@ -14,6 +14,7 @@ use crate::call::Call;
 use crate::connection::Haste;
 use crate::outcome::{Failure, Reply};
 use crate::pipelines::{ChannelKey, Place, Slot};
+use crate::session::State;
 use crate::time::Instant;
 
 /// A send that has waited long is refused if it has less than this left, since it would probably end as unknown.
@@ -125,9 +126,25 @@ impl Machine {
     }
 
     pub(super) fn handle_slow_down(&mut self, now: Instant, from: ConnectionId) {
-        self.pressure.slow_down(now, self.queued.calls);
+        let overdue = self.pressure.slow_down(now, self.queued.calls, CallId(self.last_call + 1));
         for session in self.sessions.values_mut().filter(|session| session.connection() == Some(from)) {
             session.throttle.slow_down(now, session.sends_in_flight());
+        }
+        if let Some(limit) = overdue {
+            for shard in self.shards_where(|session| session.state() == State::Open(from)) {
+                self.refuse_overdue(shard, limit);
+            }
+        }
+    }
+
+    /// Refuses a shard's waiting sends that were made before `limit`. A writer bounds its own, and so may wait.
+    fn refuse_overdue(&mut self, shard: ShardId, limit: CallId) {
+        let old = self.session(shard).throttle.older_than(limit);
+        for id in Vec::from_iter(old.filter(|(_, call)| call.writer.is_none()).map(|(id, _)| id)) {
+            // A refusal takes the channel's later sends with it.
+            if self.session(shard).throttle.get(id).is_some() {
+                self.expire_throttled(shard, id);
+            }
         }
     }
 

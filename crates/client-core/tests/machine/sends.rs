@@ -233,6 +233,48 @@ fn only_a_sender_whose_backlog_keeps_growing_is_refused_early_and_only_where_it_
     }
 }
 
+/// Has node 1 store one send in each 100 ms for so long, and the application make `per_answer`. Returns those.
+fn overload(stage: &mut Stage, millis: u64, per_answer: usize) -> Vec<CallId> {
+    let mut calls = Vec::new();
+    for number in 2..2 + millis / 100 {
+        slow_down(stage);
+        calls.extend((0..per_answer).map(|_| stage.send("more")));
+        stage.wait(100);
+        stage.answer(1, number, sent(number));
+    }
+    calls
+}
+
+#[test]
+fn under_pressure_a_send_that_has_waited_long_is_refused_with_all_that_are_behind_it() {
+    let mut stage = open(config());
+    let calls = overload(&mut stage, 2_600, 10);
+    let mut outcomes = Vec::from_iter(calls[..250].iter().map(|&call| stage.outcome(call)));
+    outcomes.dedup();
+    // The sends that are in flight may be stored, and go on waiting.
+    assert_eq!(outcomes, ["ok", "waiting", "refused OVERLOADED", BEHIND]);
+}
+
+#[test]
+fn neither_a_burst_nor_a_failover_under_pressure_has_old_sends_refused() {
+    let is_refused = |stage: &Stage, call| stage.outcome(call).starts_with("refused");
+    let mut stage = open(config());
+    slow_down(&mut stage);
+    let burst = [(); 200].map(|()| stage.send("burst"));
+    overload(&mut stage, 5_000, 0);
+    assert!(!burst.into_iter().any(|call| is_refused(&stage, call)));
+
+    let mut stage = open(config());
+    let calls = overload(&mut stage, 1_900, 10);
+    stage.kill(1);
+    for _ in 0..40 {
+        stage.wait(100);
+        _ = [(); 10].map(|()| stage.send("more"));
+        stage.tell(2, event::Kind::SlowDown(Default::default()));
+    }
+    assert!(!calls.into_iter().any(|call| is_refused(&stage, call)));
+}
+
 #[test]
 fn a_sender_can_await_room_in_its_channel() {
     let mut stage = open(config());
