@@ -106,6 +106,8 @@ pub(crate) struct Connection {
     pub awaited: bool,
     /// The version of the description that the node has offered, until it is asked for.
     pub offered: u64,
+    /// The members from which the node has last said that it does not hear.
+    pub unheard: Vec<u32>,
     /// The start of a frame whose end has not arrived.
     pub received: BytesMut,
     /// What belongs to no session. It goes first.
@@ -132,6 +134,7 @@ impl Connection {
             edition: 0,
             awaited: false,
             offered: 0,
+            unheard: Vec::new(),
             received: BytesMut::new(),
             requests: VecDeque::new(),
             shards: VecDeque::new(),

@@ -19,12 +19,13 @@ use runnel_proto::wire::{Cluster, Empty, request};
 
 use super::agenda::{Agenda, ConnectionId, Output, Timer};
 use super::connection::{Connection, Target};
-use super::fallback::Fallback;
+use super::fallback::{self, Fallback};
 use crate::time::Instant;
 
 /// The pause before connecting again. It doubles with each failure in a row, up to the longest.
 const FIRST_BACKOFF: Duration = Duration::from_millis(20);
 const LONGEST_BACKOFF: Duration = Duration::from_secs(1);
+const FAILURES_TO_LONGEST: u32 = (LONGEST_BACKOFF.as_millis() / FIRST_BACKOFF.as_millis()).ilog2() + 1;
 /// The longest pause before the direct path is tried again, while a relay works.
 const RELAYED_BACKOFF: Duration = Duration::from_secs(10);
 /// With this many relayed attempts under way, a node gets one at a time. Otherwise a large cluster that falls silent
@@ -234,6 +235,13 @@ impl Connections {
         cluster: Option<&Cluster>,
         agenda: &mut Agenda,
     ) {
+        if let (Some(Target::Node(node)), Some(cluster)) = (self.all.get(&id).map(|it| it.target), cluster)
+            && self.is_down(node, cluster)
+            && let Some(peer) = self.peers.get_mut(&node)
+        {
+            // Quick redials would find nothing, and cost a crowd much CPU just when it must open its shards again.
+            peer.failures = peer.failures.max(FAILURES_TO_LONGEST);
+        }
         let Some(connection) = self.remove(now, id, agenda) else { return };
         match (connection.target, cluster) {
             (Target::Node(node), Some(cluster)) => {
@@ -296,17 +304,25 @@ impl Connections {
             let may_relay = present.is_none() || fallback.may_replace();
             let is_bypass_due = fallback.is_bypass_due();
             if present.is_some() {
-                // Whatever has silenced this connection may have silenced others, which would then be no use as relays.
+                // Whatever has silenced this connection may have silenced others, which would then be no use as relays, and
+                // may have news of the node that the client has missed.
                 self.all.values_mut().for_each(|connection| connection.ping(agenda));
             }
             // While no node at all is connected, `explore` looks for one.
-            if may_relay && self.is_connected() {
+            if may_relay && self.is_connected() && !self.is_down(node, cluster) {
                 self.relay(node, cluster, agenda);
                 if is_bypass_due {
                     self.bypass_balancer(node, cluster, agenda);
                 }
             }
         }
+    }
+
+    /// Whether the other nodes say that a relay to `node` would be of no use.
+    fn is_down(&self, node: NodeId, cluster: &Cluster) -> bool {
+        let responsive = self.all.values().filter(|connection| connection.is_responsive());
+        let witnesses = responsive.filter_map(|it| Some((it.node()?, &it.unheard[..])));
+        fallback::is_down(node, cluster, &witnesses.collect())
     }
 
     /// Asks a node that has answered through a load balancer to be a relay, at its own address, unless some node's own

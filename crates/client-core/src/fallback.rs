@@ -3,6 +3,12 @@
 //! A node that does not answer is usually dead, and then every relayed attempt costs the other nodes handshakes just
 //! when they are busy electing. So a node that was reached directly gets no relayed attempt for half a second, and
 //! few of them once nothing is waiting for it. Attempts overlap, so a frozen relay does not delay the next.
+//! None is made while the other nodes say that the node [is down](is_down).
+
+use std::collections::BTreeMap;
+
+use runnel_proto::NodeId;
+use runnel_proto::wire::Cluster;
 
 /// 500 ms: the gap between attempts while calls or holds are waiting for the node.
 const URGENT_SWEEPS: u32 = 2;
@@ -16,6 +22,21 @@ const IMMEDIATE_ATTEMPTS: u32 = 2;
 const COOLDOWN_SWEEPS: u32 = 20;
 /// After 2 s, and then every 4 s, a load balancer that has led to no relay is bypassed once.
 const BYPASS_SWEEPS: u32 = 16;
+
+/// Whether a relay to `node` would be of no use. `unheard` has each responsive node, with the members that it does not hear.
+///
+/// A node serves nothing unless another node of one of its shards hears it. So it is down if all of those say that they do
+/// not. One that the client cannot ask may be a second relay, unless no responsive node hears either of the two.
+pub(crate) fn is_down(node: NodeId, cluster: &Cluster, unheard: &BTreeMap<NodeId, &[u32]>) -> bool {
+    let nobody_hears = |node: NodeId| unheard.values().all(|nodes| nodes.contains(&node.0));
+    let mut neighbours =
+        cluster.shards_on(node).flat_map(|shard| shard.all_node_ids()).filter(|&it| it != node);
+    unheard.values().any(|nodes| nodes.contains(&node.0))
+        && neighbours.all(|neighbour| match unheard.get(&neighbour) {
+            Some(nodes) => nodes.contains(&node.0),
+            None => nobody_hears(neighbour) && nobody_hears(node),
+        })
+}
 
 #[derive(Debug)]
 pub(crate) struct Fallback {

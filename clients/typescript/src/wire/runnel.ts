@@ -413,6 +413,7 @@ export interface Event {
     | { $case: "renewed"; value: Renewed }
     | { $case: "finished"; value: Finished }
     | { $case: "slowDown"; value: Empty }
+    | { $case: "unheard"; value: Unheard }
     | { $case: "invite"; value: Invite }
     | { $case: "backupStatus"; value: BackupStatus }
     | { $case: "backupPage"; value: Uint8Array }
@@ -420,6 +421,10 @@ export interface Event {
 }
 
 export interface Empty {
+}
+
+export interface Unheard {
+  nodes: number[];
 }
 
 export interface Hello {
@@ -1822,6 +1827,9 @@ export const Event: MessageFns<Event> = {
       case "slowDown":
         Empty.encode(message.kind.value, writer.uint32(482).fork()).join();
         break;
+      case "unheard":
+        Unheard.encode(message.kind.value, writer.uint32(29922).fork()).join();
+        break;
       case "invite":
         Invite.encode(message.kind.value, writer.uint32(802).fork()).join();
         break;
@@ -2000,6 +2008,14 @@ export const Event: MessageFns<Event> = {
             message.kind = { $case: "slowDown", value: Empty.decode(reader, reader.uint32()) };
             continue;
           }
+          case 3740: {
+            if (tag !== 29922) {
+              break;
+            }
+
+            message.kind = { $case: "unheard", value: Unheard.decode(reader, reader.uint32()) };
+            continue;
+          }
           case 100: {
             if (tag !== 802) {
               break;
@@ -2059,6 +2075,66 @@ export const Empty: MessageFns<Empty> = {
       while (reader.pos < end) {
         const tag = reader.uint32();
         switch (tag >>> 3) {
+        }
+        if ((tag & 7) === 4 || tag === 0) {
+          break;
+        }
+        reader.skip(tag & 7);
+      }
+      return message;
+    } finally {
+      (reader as any).__tsProtoDecodeDepth = previousRecursionDepth;
+    }
+  },
+};
+
+function createBaseUnheard(): Unheard {
+  return { nodes: [] };
+}
+
+export const Unheard: MessageFns<Unheard> = {
+  encode(message: Unheard, writer: BinaryWriter = new BinaryWriter()): BinaryWriter {
+    if (message.nodes.length !== 0) {
+      writer.uint32(10).fork();
+      for (const v of message.nodes) {
+        writer.uint32(v);
+      }
+      writer.join();
+    }
+    return writer;
+  },
+
+  decode(input: BinaryReader | Uint8Array, length?: number): Unheard {
+    const reader = input instanceof BinaryReader ? input : new BinaryReader(input);
+    const previousRecursionDepth = (reader as any).__tsProtoDecodeDepth ?? 0;
+    if (previousRecursionDepth >= 100) {
+      throw new globalThis.Error("protobuf decode recursion limit exceeded");
+    }
+    (reader as any).__tsProtoDecodeDepth = previousRecursionDepth + 1;
+    try {
+      const end = length === undefined ? reader.len : reader.pos + length;
+      const message = createBaseUnheard();
+      while (reader.pos < end) {
+        const tag = reader.uint32();
+        switch (tag >>> 3) {
+          case 1: {
+            if (tag === 8) {
+              message.nodes.push(reader.uint32());
+
+              continue;
+            }
+
+            if (tag === 10) {
+              const end2 = reader.uint32() + reader.pos;
+              while (reader.pos < end2) {
+                message.nodes.push(reader.uint32());
+              }
+
+              continue;
+            }
+
+            break;
+          }
         }
         if ((tag & 7) === 4 || tag === 0) {
           break;

@@ -310,6 +310,11 @@ impl Machine {
             event::Kind::Route(route) => self.handle_route(now, route),
             event::Kind::Renewed(renewed) => self.bearer.renewed(now, renewed),
             event::Kind::SlowDown(_) => self.handle_slow_down(now, id),
+            event::Kind::Unheard(wire::Unheard { nodes }) => {
+                if let Some(connection) = self.connections.get_mut(id) {
+                    connection.unheard = nodes;
+                }
+            }
             event::Kind::Placed(placed) => self.handle_placed(&placed),
             event::Kind::Newest(version) => {
                 self.connections.get_mut(id).into_iter().for_each(|connection| connection.offered = version);

@@ -1,7 +1,7 @@
 //! Reaching a node through another, and going back to the direct path.
 
 use runnel_proto::Code;
-use runnel_proto::wire::event;
+use runnel_proto::wire::{Unheard, event};
 
 use crate::stage::{NOTHING, SESSION, Stage, config, held, route, sent};
 
@@ -113,6 +113,40 @@ fn a_failover_asks_for_no_relay_and_a_dead_node_for_few() {
     stage.wait(59_600);
     let seconds: Vec<_> = stage.relayed.iter().map(|&(time, ..)| time / 1_000).collect();
     assert_eq!(seconds, [1, 2, 4, 8, 16, 24, 32, 40, 48, 56]);
+}
+
+fn tell_unheard(stage: &mut Stage, node: u32, nodes: &[u32]) {
+    stage.tell(node, event::Kind::Unheard(Unheard { nodes: nodes.into() }));
+}
+
+#[test]
+fn a_node_that_no_other_hears_gets_no_relay_until_one_does() {
+    let (mut stage, _) = Stage::holding(config());
+    stage.kill(1);
+    [2, 3].into_iter().for_each(|node| tell_unheard(&mut stage, node, &[1]));
+    stage.dialled.clear();
+    stage.wait(500);
+    assert_eq!(stage.dialled.len(), 1);
+    stage.wait(30_000);
+    assert_eq!(stage.relayed, []);
+
+    stage.down.clear();
+    stage.cut_off.insert(1);
+    tell_unheard(&mut stage, 3, &[]);
+    stage.send("a");
+    stage.wait(500);
+    assert!(relay_of(&stage, 1).is_some());
+}
+
+#[test]
+fn a_node_that_the_client_cannot_ask_counts_as_a_second_relay_unless_it_is_unheard_too() {
+    for (unheard, is_tried) in [(&[1][..], true), (&[2], true), (&[1, 2], false)] {
+        let (mut stage, _) = Stage::holding(config());
+        tell_unheard(&mut stage, 3, unheard);
+        [1, 2].into_iter().for_each(|node| stage.kill(node));
+        stage.wait(2_000);
+        assert_eq!(stage.relayed.iter().any(|&(_, target, _)| target == 1), is_tried, "{unheard:?}");
+    }
 }
 
 #[test]

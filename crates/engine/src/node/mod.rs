@@ -174,6 +174,7 @@ pub struct Node {
     /// No connection's token expires before this time of day.
     next_expiry: u64,
     driver_counters: Vec<(&'static str, u64)>,
+    told_unheard: relay::ToldUnheard,
 }
 
 impl Node {
@@ -327,6 +328,7 @@ impl Node {
         self.must_tend_splits |= is_heartbeat;
         self.tick_room();
         self.tick_peers();
+        self.tell_unheard();
         self.tick_backup();
         if now >= self.clients_checked_at + CLIENT_CHECK && now >= self.view.pause_grace_until {
             self.clients_checked_at = now;

@@ -159,6 +159,7 @@ impl Node {
             next_expiry: u64::MAX,
             clients_checked_at: start.now,
             driver_counters: Vec::new(),
+            told_unheard: Default::default(),
             now: start.now,
             turn_at: start.now,
             distrust: None,

@@ -4,12 +4,17 @@
 //! checks the access token and the cluster id as usual, and then gives the connection back to the driver, which
 //! copies bytes between the client and the target. The broker never sees the connection again. The target gets
 //! the client's own `Hello`, so it checks the token, its limits and its lease as for any other client.
+//!
+//! A client cannot tell a dead node from one that is hidden from it, and thousands that all try relays to a dead one would
+//! use up the survivors' open files. So each node tells its clients which of its peers it does not hear.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use runnel_model::ids::ConnectionId;
+use runnel_model::time::Instant;
 use runnel_proto::NodeId;
-use runnel_proto::wire::{Hello, Shard};
+use runnel_proto::wire::{Hello, Shard, Unheard, event};
 use runnel_shard::Relay;
 
 use super::Node;
@@ -19,8 +24,47 @@ use super::Node;
 pub(super) const MAX_HOPS: u32 = 2;
 /// How many other nodes a first relay asks, if it cannot reach the target itself.
 const SECOND_RELAYS: usize = 2;
+/// A peer is unheard after this long, or once its link has broken. A client suspects a silent node no sooner.
+const UNHEARD_AFTER: Duration = Duration::from_secs(1);
+/// A link that keeps breaking costs each client no more than one event in this time.
+const TELLING_GAP: Duration = Duration::from_millis(500);
+
+/// What this node's clients have been told of the peers that it does not hear.
+#[derive(Default)]
+pub(super) struct ToldUnheard {
+    nodes: Vec<u32>,
+    next_at: Instant,
+}
+
+impl ToldUnheard {
+    fn event(&self) -> event::Kind {
+        event::Kind::Unheard(Unheard { nodes: self.nodes.clone() })
+    }
+}
 
 impl Node {
+    /// Tells all clients if there is a change in which peers are unheard.
+    pub(super) fn tell_unheard(&mut self) {
+        // After a pause of its own, this node has yet to read what its peers have sent.
+        if self.now < self.told_unheard.next_at.max(self.view.pause_grace_until) {
+            return;
+        }
+        let peers = self.view.peers.all.iter();
+        let unheard = peers.filter(|(_, peer)| peer.close && !peer.heard_within(self.now, UNHEARD_AFTER));
+        let nodes = Vec::from_iter(unheard.map(|(node, _)| node.0));
+        if nodes != self.told_unheard.nodes {
+            self.told_unheard = ToldUnheard { nodes, next_at: self.now + TELLING_GAP };
+            self.workers.local_mut().clients.broadcast(&self.told_unheard.event());
+        }
+    }
+
+    /// Tells a client that has just been welcomed what the others know.
+    pub(super) fn tell_unheard_to(&mut self, id: ConnectionId) {
+        if !self.told_unheard.nodes.is_empty() {
+            self.workers.local_mut().clients.send(id, self.told_unheard.event());
+        }
+    }
+
     /// The relay that a `Hello` asks for, if this node can provide it. If it cannot, it welcomes the client itself,
     /// which also gives a client that asks for a removed node the newer description.
     pub(super) fn relay_for(&self, id: ConnectionId, hello: &Hello) -> Option<Relay> {

@@ -324,6 +324,7 @@ impl Node {
         if needs_topics {
             self.context().describe_since(id, hello.cluster_version);
         }
+        self.tell_unheard_to(id);
         self.workers.mirror_connection(id);
         Ok(())
     }

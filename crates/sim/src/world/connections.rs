@@ -71,6 +71,8 @@ enum Passage {
 pub struct Connections {
     all: BTreeMap<ConnectionId, Connection>,
     dialled: u64,
+    /// How often a node has been asked to relay a connection.
+    relays_asked: u64,
     /// The relayed connections whose clients have left a write unacknowledged, each with when its relay next says so.
     unacknowledged: BTreeMap<ConnectionId, Duration>,
     /// Nothing moves this way between these two.
@@ -207,8 +209,14 @@ impl World {
         passage
     }
 
+    /// How often nodes have been asked to relay a connection, whether or not they could.
+    pub fn relays_asked(&self) -> u64 {
+        self.connections.relays_asked
+    }
+
     /// Does what the driver of `node` does with a connection that its broker wants relayed.
     pub(super) fn relay(&mut self, node: NodeId, id: ConnectionId, relay: Relay) {
+        self.connections.relays_asked += 1;
         let Some(client) = self.connections.all.get(&id).map(|connection| connection.client) else { return };
         let is_reachable = |&next: &NodeId| {
             self.process(next).is_some_and(|process| !process.is_paused)

@@ -76,6 +76,29 @@ fn a_client_finds_another_relay_when_its_relay_is_killed_frozen_or_cut_off() {
     }
 }
 
+#[test]
+fn a_node_that_no_other_hears_draws_no_relays_and_gets_them_again_when_it_returns_hidden() {
+    for fault in [World::kill, World::cut_power] {
+        play(3, |world, client| {
+            let hold = world.attached(client);
+            let crowd = [(); 20].map(|()| world.add_client());
+            crowd.iter().for_each(|&client| _ = world.sent(client));
+            let before = world.relays_asked();
+            fault(world, A);
+            for _ in 0..10 {
+                crowd.iter().for_each(|&client| _ = world.sent(client));
+                world.run_for(seconds(1));
+            }
+            assert_eq!(world.relays_asked(), before);
+
+            world.cut_client(client, A);
+            world.start(A);
+            world.run_until("A leads again", seconds(20), |world| world.leader(SHARD) == Some(A));
+            assert!(round_trip(world, client, hold) < seconds(1));
+        });
+    }
+}
+
 /// After a power cut the client still has its old connection, which it must first find silent.
 #[test]
 fn a_node_that_returns_out_of_its_clients_reach_leads_again_and_serves_them() {
