@@ -38,7 +38,8 @@ pub type Paused = pause::Paused<Shared, WorkerThread>;
 
 /// What one worker posts to another.
 pub enum Letter {
-    ForShards(Mail),
+    /// With what counts the disk's results among it, which stay counted until their worker has taken them.
+    ForShards(Mail, Option<Arc<[Counted]>>),
     ForClients(ClientOutput),
 }
 

@@ -6,6 +6,7 @@
 //! 3. It advances its shards. They append to the shared log, and write to other nodes at once.
 //! 4. It posts its output for clients to the workers that have their sockets.
 
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use mio::Events;
@@ -16,6 +17,7 @@ use runnel_store::LogBuffer;
 
 use super::sleeper::{Alarm, Sleeper};
 use super::{Letter, Pausable, Shared, Urgency, policy};
+use crate::untaken::Counted;
 use crate::network::{ClientOutput, Lent, Poller};
 use crate::pace::{CoreShares, Pace};
 
@@ -115,30 +117,32 @@ impl WorkerThread {
         self.poller.clock.tell(broker);
         self.poller.handle_events(events, network, broker);
         self.poller.read_nodes(network, broker);
-        post_mail(broker.worker, shared);
+        post_mail(broker.worker, None, shared);
         self.poller.begin_client_pass(network, broker);
         let must_stop = || shared.control_requests.is_pause_wanted(self.index);
+        let mut all_counted = Vec::new();
         if has_room(shared) {
             self.poller.read_clients(network, broker, must_stop);
             // Only one worker takes results, so that those of one shard keep their order.
             let count = if self.index == 0 { shared.results.len() } else { 0 };
-            for (done, _counted) in shared.results.try_iter().take(count) {
+            for (done, counted) in shared.results.try_iter().take(count) {
                 broker.worker.route_done(done);
+                all_counted.extend(counted);
             }
         }
-        post_mail(broker.worker, shared);
+        post_mail(broker.worker, (!all_counted.is_empty()).then(|| all_counted.into()), shared);
         self.poller.write_to_clients(network, broker, must_stop);
     }
 
     fn post_mail(&mut self, shared: &Shared) {
-        post_mail(self.worker.as_mut().expect(LENT), shared);
+        post_mail(self.worker.as_mut().expect(LENT), None, shared);
     }
 
     fn take_mail(&mut self, shared: &Shared) {
         let worker = self.worker.as_mut().expect(LENT);
         for letter in shared.mailboxes[self.index].take() {
             match letter {
-                Letter::ForShards(mail) => worker.handle_mail(mail),
+                Letter::ForShards(mail, _counted) => worker.handle_mail(mail),
                 Letter::ForClients(output) => self.poller.stage(&output, &shared.network),
             }
         }
@@ -199,10 +203,10 @@ fn has_room(shared: &Shared) -> bool {
     !shared.mailboxes.iter().any(|mailbox| mailbox.is_full())
 }
 
-fn post_mail(worker: &mut Worker, shared: &Shared) {
+fn post_mail(worker: &mut Worker, counted: Option<Arc<[Counted]>>, shared: &Shared) {
     while let Some((to, mail)) = worker.poll_mail() {
         let bytes = mail.bytes();
-        shared.mailboxes[to].post(Letter::ForShards(mail), bytes);
+        shared.mailboxes[to].post(Letter::ForShards(mail, counted.clone()), bytes);
         shared.mailboxes[to].alert();
     }
 }
