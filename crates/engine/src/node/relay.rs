@@ -45,12 +45,16 @@ impl ToldUnheard {
 impl Node {
     /// Tells all clients if there is a change in which peers are unheard.
     pub(super) fn tell_unheard(&mut self) {
-        // After a pause of its own, this node has yet to read what its peers have sent.
-        if self.now < self.told_unheard.next_at.max(self.view.pause_grace_until) {
+        if self.now < self.told_unheard.next_at {
             return;
         }
-        let peers = self.view.peers.all.iter();
-        let unheard = peers.filter(|(_, peer)| peer.close && !peer.heard_within(self.now, UNHEARD_AFTER));
+        // After a pause of its own, this node has yet to read what its peers have sent.
+        let is_dazed = self.now < self.view.pause_grace_until;
+        let unheard = self.view.peers.all.iter().filter(|(node, peer)| {
+            let is_certain =
+                !is_dazed || peer.heard_at.is_none() || self.told_unheard.nodes.contains(&node.0);
+            peer.close && is_certain && !peer.heard_within(self.now, UNHEARD_AFTER)
+        });
         let nodes = Vec::from_iter(unheard.map(|(node, _)| node.0));
         if nodes != self.told_unheard.nodes {
             self.told_unheard = ToldUnheard { nodes, next_at: self.now + TELLING_GAP };

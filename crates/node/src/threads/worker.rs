@@ -17,9 +17,9 @@ use runnel_store::LogBuffer;
 
 use super::sleeper::{Alarm, Sleeper};
 use super::{Letter, Pausable, Shared, Urgency, policy};
-use crate::untaken::Counted;
 use crate::network::{ClientOutput, Lent, Poller};
 use crate::pace::{CoreShares, Pace};
+use crate::untaken::Counted;
 
 const LENT: &str = "each of several threads has a worker between control steps";
 /// How long a worker sleeps when it has no deadline.
