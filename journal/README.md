@@ -330,3 +330,6 @@ When you add an entry, add one line for it to the list where it belongs.
 - [3780](3780-the-audit-log.md) The audit log goes to standard output, from where rights are checked, and counts what it drops.
 - [3700](3700-what-a-gap-still-destroyed.md) A restore is a gap, a gap puts off a turn's timeout and keeps `active_at`, and it begins at the last saved time.
 - [3781](3781-an-identity-provider-s-tokens.md) A provider's keys are fetched and kept, roles replace a token's own grants, and a token sees only its topics.
+- [3740](3740-large-frames-take-turns.md) A large frame is read only once its whole length is reserved.
+- [3741](3741-a-dead-node-draws-no-relays.md) Nodes tell their clients which peers they do not hear, so a dead one draws no relays.
+- [3742](3742-old-sends-are-refused-in-an-overload.md) In a lasting overload, a client refuses the sends that have waited 1.5 s.
