@@ -512,7 +512,9 @@ impl Shard {
 
     /// Notes how far the replica has got, by which a status tells a shard that is stuck.
     fn sample_progress(&mut self, now: Instant) {
-        let wanted_index = self.consensus.last_index() + u64::from(self.has_batch());
+        // Without a leader it awaits the next one's first entry, so the time of the election counts against that.
+        let is_leaderless = !self.consensus.leads() && !self.election_timer.has_leader();
+        let wanted_index = self.consensus.last_index() + u64::from(self.has_batch() || is_leaderless);
         self.progress.sample(self.state.summary.index, wanted_index, now);
         self.progress.sample_commit(self.consensus.committed(), now);
     }
