@@ -31,4 +31,4 @@ a client behind a load balancer, twice, before the news comes.
 
 **Two scripts depend on their seed.** The event shifts the simulator's random draws, which showed this. With the event switched off,
 `a_node_that_restarts_does_not_take_its_time_from_one_whose_two_clocks_have_run_away` fails for 3 of 16 seeds, and
-`status_names_a_shard_for_as_long_as_a_very_slow_disk_holds_up_its_failover` for 3 of 6. With it, 4 of 16 and 3 of 6 fail. Neither cause has been traced.
+`status_names_a_shard_for_as_long_as_a_very_slow_disk_holds_up_its_failover` for 3 of 6. With it, 4 of 16 and 3 of 6 fail. The first has not been traced. The second was [a bug in status](3744-a-new-leader-hid-a-long-election.md).

@@ -333,3 +333,5 @@ When you add an entry, add one line for it to the list where it belongs.
 - [3740](3740-large-frames-take-turns.md) A large frame is read only once its whole length is reserved.
 - [3741](3741-a-dead-node-draws-no-relays.md) Nodes tell their clients which peers they do not hear, so a dead one draws no relays.
 - [3742](3742-old-sends-are-refused-in-an-overload.md) In a lasting overload, a client refuses the sends that have waited 1.5 s.
+- [3743](3743-a-large-message-to-a-crowd.md) What the disk has read for clients stays counted until its worker takes it, and is at most 8 MiB.
+- [3744](3744-a-new-leader-hid-a-long-election.md) The time of an election counts against the new leader's first entry in status.

@@ -10,7 +10,8 @@ use runnel_model::storage::{Done, Job, Read};
 use runnel_proto::limits::message_bytes;
 use runnel_proto::wire::{Header, Message};
 
-const MAX_BYTES: usize = 32 << 20;
+/// Each worker copies what it takes twice more, before the limit on unread answers counts it.
+const MAX_BYTES: usize = 8 << 20;
 
 #[derive(Default)]
 pub struct Untaken {
