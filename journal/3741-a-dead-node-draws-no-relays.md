@@ -19,8 +19,9 @@ All runs had development builds, with the nodes and four load processes on eight
 | Before | 4.7 s | 14,994; 14,707 | 8.8 s |
 | With the event | 2.0 s | 11,557; 10,030 | 6.6 s |
 | Also no quick redials of a node that is down | 1.15 s | 12,260; 10,030 | 2.3 s |
+| **Also a broken link is told while the node itself is late** | 1.2 s | 10,029; 10,030 | 7.4 s |
 
-The steal differs, so the last step's own gain is uncertain. The scenario `crowd-failover`, with 3,000 clients, had a slowest delivery of 334 ms.
+The steal differs, so each step's own gain is uncertain. The scenario `crowd-failover`, with 3,000 clients, had a slowest delivery of 334 ms.
 
 **What failed.** The first version stopped counting a node's absence while it was down, so that its direct path would have a head start on its return. That also stopped the pings
 which find the other connections silent. A client that was cut off from two nodes then believed an old list of one of them, and
