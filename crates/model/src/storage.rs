@@ -151,8 +151,9 @@ pub enum Job {
     Load(SpaceId, Records),
     /// Gives [`Done::Read`].
     Read(JobId, Read),
-    /// Adds up the lengths of the messages from `first` to `last`, from the index alone. Gives [`Done::Measured`].
-    Measure(JobId, Read),
+    /// Adds up the sizes of the messages from `first` to `last`, each with its channel's name. Gives [`Done::Measured`].
+    /// The flag is [`Summary::has_nameless`]. Without it the index is enough, and with it the messages are read.
+    Measure(JobId, Read, bool),
     /// Gives [`Done::Listed`].
     List(JobId, List),
     /// Reads back entries' data for a follower that lags. Gives [`Done::Entries`].
@@ -179,7 +180,7 @@ impl Job {
         match *self {
             Job::Load(..) | Job::Checkpoint(_) => None,
             Job::Read(id, _)
-            | Job::Measure(id, _)
+            | Job::Measure(id, ..)
             | Job::List(id, _)
             | Job::Entries(id, _)
             | Job::Export(id, _)

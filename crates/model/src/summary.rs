@@ -124,6 +124,9 @@ pub struct Summary {
     /// The entries at which this shard has split, oldest first.
     #[prost(message, repeated, tag = "452")]
     pub splits: Vec<LogEnd>,
+    /// This shard or an ancestor has applied a [nameless](crate::message) message, so stored lengths may not be counted sizes.
+    #[prost(bool, tag = "461")]
+    pub has_nameless: bool,
     /// Some record of this shard or of an ancestor has had messages in the bucket.
     #[prost(bool, tag = "70")]
     pub has_cold: bool,

@@ -40,7 +40,7 @@ impl Work {
     pub fn of(job: &Job) -> Option<Work> {
         Some(Work::Replica(match job {
             Job::Load(space, _) => *space,
-            Job::Read(_, read) | Job::Measure(_, read) => read.space,
+            Job::Read(_, read) | Job::Measure(_, read, _) => read.space,
             Job::List(_, list) => list.space,
             Job::Export(_, export) => export.space,
             Job::Repair(_, repair) => repair.space,

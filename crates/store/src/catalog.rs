@@ -181,7 +181,8 @@ impl Catalog {
                 .map_or(Verdict::Remove, |it| judge_record(it.summary, key.topic, value)),
             IndexKey::Tombstone(space, _)
                 if self.heirs(space).next().is_some()
-                    && decode_tombstone(value).is_ok_and(|it| self.owner(space, it.key()).is_none()) =>
+                    && decode_tombstone(value)
+                        .is_ok_and(|it| self.owner(space, it.tombstone_key()).is_none()) =>
             {
                 Verdict::Forget
             }

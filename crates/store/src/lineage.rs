@@ -196,7 +196,7 @@ impl View {
         });
         let summary = self.catalog.summaries.get(&space);
         all.filter(move |it| {
-            it.as_ref().map_or(true, |(_, it)| summary.is_none_or(|summary| summary.owns(it.key())))
+            it.as_ref().map_or(true, |(_, it)| summary.is_none_or(|summary| summary.owns(it.tombstone_key())))
         })
     }
 }

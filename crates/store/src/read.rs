@@ -3,6 +3,9 @@
 //! A message lies where it was first written for as long as that segment exists, and after that
 //! where its moved entry says. So does one that has been [repaired](crate::repair). Every message and entry is
 //! checked against its own checksum.
+//!
+//! Only the index says which message lies at a location. The checksum shows that the location is exactly one whole message, and
+//! the topic and the name, or its hash in a nameless one, are a check on the index. No message is ever looked up by that hash.
 
 use std::collections::VecDeque;
 use std::mem::take;
@@ -11,7 +14,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use runnel_model::channel::{Extent, Key, RUN_LENGTH, Record, Run};
 use runnel_model::ids::{LogTime, SpaceId};
-use runnel_model::message::{Location, Stored};
+use runnel_model::message::{Location, Stored, size_with_name};
 use runnel_model::storage::{EntryHeader, List, Missing, REPAIR_BATCH, Read, Records};
 use runnel_proto::limits::window_cost;
 use runnel_proto::{Position, wire};
@@ -23,7 +26,7 @@ use crate::keys::{self, IndexKey};
 use crate::ledger::View;
 use crate::log::{ENTRY_TRAILER_BYTES, strip_entry_trailer};
 use crate::parts::Parts;
-use crate::read_ahead::ReadAhead;
+use crate::read_ahead::{MAX_SPAN_BYTES, ReadAhead};
 use crate::runs::{RunReader, moved_together, run_at};
 use crate::segments::SegmentId;
 use crate::{erasure, repair};
@@ -242,16 +245,30 @@ fn local_messages(
 }
 
 /// See [`runnel_model::storage::Job::Measure`].
-pub fn measure(parts: &Parts, read: &Read) -> Result<Extent, Error> {
+pub fn measure(parts: &Parts, read: &Read, may_be_nameless: bool) -> Result<Extent, Fault> {
     let View { catalog, index } = parts.ledger.view();
     let mut finder =
         Finder::new(&catalog, read.space, Key { topic: read.topic, name: &read.name }, &read.known);
     let (mut extent, mut slice) = (Extent::default(), Slice::begin(parts));
     for seq in read.first.seq..=read.last {
-        let Some(length) = finder.length(parts, &*index, Position::new(read.first.life, seq))? else { break };
+        let at = Position::new(read.first.life, seq);
+        let mut message = None;
+        if may_be_nameless {
+            finder.plan(parts, &*index, at, read.last, MAX_SPAN_BYTES)?;
+            message = finder.find_planned(parts, &*index, at, slice.took)?;
+        }
+        let size = match message.filter(|it| !it.stored().is_tombstone()) {
+            Some(it) if it.stored().key().is_none() => size_with_name(it.0.len(), read.name.len()) as u64,
+            Some(named) => named.0.len() as u64,
+            // A damaged message is taken to be named. Waiting for its repair could hold up a change of `history` for ever.
+            None => match finder.length(parts, &*index, at)? {
+                Some(length) => length.into(),
+                None => break,
+            },
+        };
         extent.messages += 1;
-        extent.bytes += u64::from(length);
-        if seq.is_multiple_of(RUN_LENGTH) && slice.has_lasted(LONG_SLICE) {
+        extent.bytes += size;
+        if (may_be_nameless || seq.is_multiple_of(RUN_LENGTH)) && slice.has_lasted(LONG_SLICE) {
             break;
         }
     }
@@ -283,9 +300,9 @@ impl Verified {
         Stored::decode(&self.0).expect("it has been decoded before")
     }
 
-    pub fn key(&self) -> Key<'_> {
-        let Stored { topic, channel, .. } = self.stored();
-        Key { topic, name: channel }
+    /// The channel of a tombstone. Any other message may be nameless.
+    pub fn tombstone_key(&self) -> Key<'_> {
+        self.stored().key().expect("a tombstone is named")
     }
 }
 
@@ -400,7 +417,7 @@ impl<'a> Finder<'a> {
     ) -> Result<Option<Verified>, Fault> {
         let location = self.plan.locations.pop_front().flatten();
         match location.and_then(|it| self.plan.read_ahead.take(parts, it, now)).and_then(Verified::intact) {
-            Some(message) if message.key() == self.key => Ok(Some(message)),
+            Some(message) if message.stored().matches(self.key) => Ok(Some(message)),
             _ => self.find(parts, runs, at),
         }
     }
@@ -417,7 +434,7 @@ impl<'a> Finder<'a> {
         loop {
             match location.map_or(Ok(None), |location| Verified::read(parts, location)) {
                 Ok(None) => {}
-                Ok(Some(message)) if message.key() != self.key => {
+                Ok(Some(message)) if !message.stored().matches(self.key) => {
                     return Err(Fault::Space(self.space, format!("message {at} names another channel")));
                 }
                 // Format 5 stored tombstones among the messages.

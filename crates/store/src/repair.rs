@@ -104,7 +104,7 @@ pub fn tombstone(index: &dyn Snapshot, home: SpaceId, at: Position) -> Result<Op
 }
 
 pub fn decode_tombstone(bytes: &[u8]) -> Result<Verified, Error> {
-    Verified::check(Bytes::copy_from_slice(bytes)).ok_or_else(|| Error::malformed("tombstone"))
+    Verified::check_tombstone(Bytes::copy_from_slice(bytes)).ok_or_else(|| Error::malformed("tombstone"))
 }
 
 /// See [`Repair`].
@@ -129,7 +129,7 @@ fn add_tombstones(parts: &Parts, space: SpaceId, result: &mut Repaired) -> Resul
     let (mut judged, mut added) = (Vec::new(), Vec::new());
     for (position, suspect) in parts.suspects.of(space) {
         let home = view.catalog.home(space, position.life);
-        match standing(&view, space, suspect.key(), position)? {
+        match standing(&view, space, suspect.tombstone_key(), position)? {
             Standing::Unsaved => {
                 result.awaits_checkpoint = true;
                 continue;
@@ -149,7 +149,7 @@ fn add_tombstones(parts: &Parts, space: SpaceId, result: &mut Repaired) -> Resul
             return Ok(());
         }
         parts.ledger.commit(writes, |_| {})?;
-        let (Key { topic, name }, count) = (first.key(), added.len());
+        let (Key { topic, name }, count) = (first.tombstone_key(), added.len());
         let channel = String::from_utf8_lossy(name);
         tracing::error!(count, topic = topic.0, ?channel, %position, "damaged messages are missing here until a copy is found; this is the first");
     }
@@ -164,14 +164,17 @@ fn store_copies(parts: &Parts, kept: &Kept, job: &Repair, result: &mut Repaired)
     for &Positioned { position, ref bytes } in &job.copies {
         let Some(copy) = Verified::check(bytes.clone()) else { continue };
         let home = view.catalog.home(space, position.life);
-        let is_wanted = tombstone(&*view.index, home, position)?.is_some_and(|it| it.key() == copy.key())
+        // The copy may be nameless, so the tombstone says whose it is.
+        let Some(missing) = tombstone(&*view.index, home, position)? else { continue };
+        let key = missing.tombstone_key();
+        let is_wanted = copy.stored().matches(key)
             && copy.stored().to_wire(position, bytes).is_ok()
             && !stored.contains_key(&position);
-        if is_wanted && let Standing::Held(record) = standing(&view, space, copy.key(), position)? {
+        if is_wanted && let Standing::Held(record) = standing(&view, space, key, position)? {
             let summary = &view.catalog.summaries[&space];
-            haul.push(Label::of_copy(space, summary, copy.key().topic, &record, position), position, bytes);
+            haul.push(Label::of_copy(space, summary, key.topic, &record, position), position, bytes);
             writes.put_or_remove(IndexKey::Tombstone(home, position), &[]);
-            stored.insert(position, copy);
+            stored.insert(position, missing);
         }
     }
     if stored.is_empty() {
@@ -185,8 +188,12 @@ fn store_copies(parts: &Parts, kept: &Kept, job: &Repair, result: &mut Repaired)
     result.removed += stored.len() as u64;
     // On a disk that fails every read, each repair would otherwise be followed at once by the next.
     let view = parts.ledger.view();
-    for (position, copy) in stored {
-        let found = Finder::new(&view.catalog, space, copy.key(), &[]).find(parts, &*view.index, position)?;
+    for (position, missing) in stored {
+        let found = Finder::new(&view.catalog, space, missing.tombstone_key(), &[]).find(
+            parts,
+            &*view.index,
+            position,
+        )?;
         match found.is_some_and(|it| !it.stored().is_tombstone()) {
             true => result.repaired += 1,
             false => result.has_failed_to_store = true,
@@ -202,7 +209,7 @@ fn list_tombstones(parts: &Parts, job: &Repair, result: &mut Repaired) -> Result
     for entry in view.tombstones(space, job.after).take(REPAIR_BATCH) {
         let (position, tombstone) = entry?;
         let home = view.catalog.home(space, position.life);
-        if let Standing::Gone = standing(&view, space, tombstone.key(), position)? {
+        if let Standing::Gone = standing(&view, space, tombstone.tombstone_key(), position)? {
             writes.put_or_remove(IndexKey::Tombstone(home, position), &[]);
             gone += 1;
         } else {
@@ -222,9 +229,8 @@ fn list_tombstones(parts: &Parts, job: &Repair, result: &mut Repaired) -> Result
 pub fn find_copies(parts: &Parts, job: &FindCopies) -> Result<Copies, Fault> {
     let (view, mut copies, mut bytes) = (parts.ledger.view(), Copies::default(), 0);
     for wanted in job.tombstones.iter().take(REPAIR_BATCH) {
-        let tombstone = Verified::check(wanted.bytes.clone());
-        let Some(tombstone) = tombstone.filter(|it| it.key().name.len() <= MAX_NAME_BYTES) else { continue };
-        let (key, position) = (tombstone.key(), wanted.position);
+        let Some(tombstone) = Verified::check_tombstone(wanted.bytes.clone()) else { continue };
+        let (key, position) = (tombstone.tombstone_key(), wanted.position);
         let remainder = match standing(&view, job.space, key, position)? {
             Standing::Held(_) if bytes >= parts.options.chunk_bytes => Remainder::AskAgain,
             Standing::Held(record) => match own_copy(parts, &view, job.space, key, &record, position)? {
@@ -320,7 +326,8 @@ pub fn suspect_those_held(parts: &Parts, spoilt: Vec<Spoilt>) -> Result<bool, Fa
             continue;
         }
         let is_held = |tombstone: &Verified| {
-            standing(&view, space, tombstone.key(), item.position).map(|it| matches!(it, Standing::Held(_)))
+            standing(&view, space, tombstone.tombstone_key(), item.position)
+                .map(|it| matches!(it, Standing::Held(_)))
         };
         match (tombstone(&*view.index, home, item.position)?, stored_tombstone.clone()) {
             (Some(_), Some(_)) => {}
@@ -388,7 +395,12 @@ impl Verified {
 
     /// This tombstone, for a message that a checkpoint of `time` has.
     pub fn no_later_than(&self, time: LogTime) -> Verified {
-        Verified::tombstone(self.key(), self.stored().time.min(time))
+        Verified::tombstone(self.tombstone_key(), self.stored().time.min(time))
+    }
+
+    fn check_tombstone(bytes: Bytes) -> Option<Verified> {
+        Verified::check(bytes)
+            .filter(|it| it.stored().key().is_some_and(|key| key.name.len() <= MAX_NAME_BYTES))
     }
 
     fn check(bytes: Bytes) -> Option<Verified> {

@@ -1,7 +1,7 @@
 //! Which of a topic's messages one space retains, from a single scan of its records.
 //!
 //! A segment's contents give each message's position but not its channel's name. To judge one message therefore takes
-//! a read and a lookup, which is a few microseconds. With a scan it takes a few nanoseconds.
+//! a read and a lookup, which is a few microseconds. With a scan it takes a few nanoseconds. A nameless message can be judged only so.
 //!
 //! Nothing that has gone comes back, so [`Retention::Gone`] stays true however old the scan is.
 
@@ -34,7 +34,7 @@ pub enum Retention {
     Gone,
     /// It had not gone by the time of the scan.
     Retained,
-    /// It may have been sent after the scan, so only its record can say.
+    /// It may have been sent after the scan. A scan that [is current](Retained::is_current) never says this.
     Unknown,
 }
 
@@ -42,6 +42,8 @@ pub enum Retention {
 pub struct Retained {
     /// For each heir, the time of its log at the checkpoint that was scanned.
     times: Vec<(Parting, LogTime)>,
+    /// For each heir, the last entry that the checkpoint reflects.
+    applied: Vec<(SpaceId, u64)>,
     /// The space's newest life at that checkpoint.
     last_life: u64,
     states: HashMap<u64, u64, FixedState>,
@@ -88,8 +90,9 @@ impl Retained {
         let (catalog, (states, bounds, mut record)) = (&view.catalog, Default::default());
         let times = catalog.heirs(space).map(|heir| (heir.parting, heir.summary.time)).collect();
         let last_life = catalog.summaries.get(&space).map_or(u64::MAX, |summary| summary.lives);
+        let applied = applied(catalog, space).collect();
         let (mut retained, keyspace) =
-            (Retained { times, last_life, states, bounds }, catalog.keyspace(space));
+            (Retained { times, applied, last_life, states, bounds }, catalog.keyspace(space));
         for entry in
             view.index.range(keys::names(|name| IndexKey::Record(keyspace, Key { topic, name }), &[], &[]))
         {
@@ -126,10 +129,16 @@ impl Retained {
         }
     }
 
+    /// Whether another scan of its space would find the same.
+    pub fn is_current(&self, space: SpaceId, catalog: &Catalog) -> bool {
+        applied(catalog, space).eq(self.applied.iter().copied())
+    }
+
     /// Gives the judge of one piece's messages. `catalog` is no older than the scan.
     pub fn judge(&self, label: &Label, catalog: &Catalog) -> impl Fn(Position) -> Retention + use<'_> {
         let precedes_scan =
-            self.times.iter().all(|&(parting, time)| parting.time < label.earliest || label.latest < time);
+            self.times.iter().all(|&(parting, time)| parting.time < label.earliest || label.latest < time)
+                || self.is_current(label.space, catalog);
         let goes_if_read = precedes_scan && goes_if_read(label, catalog);
         move |Position { life, seq }| {
             let word = self.states.get(&(life / LIVES_PER_WORD)).copied().unwrap_or(0);
@@ -143,6 +152,10 @@ impl Retained {
             if is_gone { Retention::Gone } else { Retention::Retained }
         }
     }
+}
+
+fn applied(catalog: &Catalog, space: SpaceId) -> impl Iterator<Item = (SpaceId, u64)> {
+    catalog.heirs(space).map(|heir| (heir.space, heir.summary.index))
 }
 
 fn shift(life: u64) -> u64 {

@@ -163,7 +163,10 @@ impl Store {
                     None => Done::Unfinished(id, Job::Read(id, read)),
                 }
             }
-            Job::Measure(id, read) => Done::Measured(id, read::measure(parts, &read)?),
+            Job::Measure(id, read, may_be_nameless) => {
+                let extent = read::measure(parts, &read, may_be_nameless);
+                Done::Measured(id, or_damaged(extent, Default::default(), done)?)
+            }
             Job::Entries(id, wanted) => {
                 Done::Entries(id, or_damaged(read::entries(parts, &wanted), Err(Missing::Damaged), done)?)
             }

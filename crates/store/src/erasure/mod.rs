@@ -154,8 +154,10 @@ impl Eraser {
 
 impl Pass {
     fn new(cx: Context) -> Pass {
-        // A step of reclaiming that is under way may be copying what was alive before the cutoff.
-        let _reclaimer = cx.reclaimer.lock();
+        // A step of reclaiming that is under way may be copying what was alive before the cutoff. So might a later one, by an
+        // earlier scan, and into a segment that this pass does not judge.
+        let mut reclaimer = cx.reclaimer.lock();
+        reclaimer.forget_scans();
         let catalog = cx.parts.ledger.view().catalog;
         let state = &catalog.standing.erasure;
         let last = SegmentId::of(Address(state.log_end));
@@ -226,9 +228,7 @@ impl Pass {
             let is_affected =
                 only.is_none_or(|topics| reclaimer.may_have_topics(&view.catalog, segment, topics));
             if is_affected && view.catalog.segments.contains_key(&segment) {
-                let judged = self.striking.judge(cx.parts, &view, segment, only, &mut self.losses.retained);
-                // A later scan can judge a damaged message without reading it.
-                judged.inspect_err(|_| self.losses.retained.clear())?;
+                self.striking.judge(cx.parts, &view, segment, only, &mut self.losses.retained)?;
             }
             self.unjudged.pop_front();
         } else if !self.striking.is_empty() {
@@ -317,7 +317,7 @@ fn lingering_name(view: &View) -> Result<Option<Obstacle>, Fault> {
             }
         }
         for entry in view.tombstones(space, Position::START) {
-            if is_dead(entry?.1.key())? {
+            if is_dead(entry?.1.tombstone_key())? {
                 return Ok(Some(Obstacle::Damage));
             }
         }

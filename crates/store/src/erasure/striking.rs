@@ -1,6 +1,5 @@
 //! Strikes dead messages from segments' contents. No reader is led to them afterwards, so they can be zeroed.
 
-use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 
 use runnel_model::ids::{SpaceId, TopicId};
@@ -12,8 +11,7 @@ use crate::error::{Error, Fault};
 use crate::keys::{IndexKey, Writes};
 use crate::ledger::View;
 use crate::parts::Parts;
-use crate::read::Verified;
-use crate::reclaim::{cost, is_survivor};
+use crate::reclaim::cost;
 use crate::retained::{Retained, Retention};
 use crate::segments::SegmentId;
 
@@ -128,20 +126,19 @@ fn which_are_dead(
         Some(Fate::Gone) => return Ok(vec![true; items.len()]),
         Some(Fate::Ask | Fate::RecentUntil(_)) => {}
     }
-    let retained = match scans.entry((label.space, label.topic)) {
-        Entry::Occupied(entry) => entry.into_mut(),
-        Entry::Vacant(entry) => {
-            let count = |_: &_| parts.counters.records_scanned.add(1);
-            entry.insert(Retained::scan(view, label.space, label.topic, count)?)
-        }
+    let judge = |scan: &Retained| {
+        let judge = scan.judge(label, &view.catalog);
+        let is_dead = |item: &Item| match judge(item.position) {
+            Retention::Unknown => None,
+            retention => Some(retention == Retention::Gone),
+        };
+        items.iter().map(is_dead).collect::<Option<Vec<bool>>>()
     };
-    let judge = retained.judge(label, &view.catalog);
-    let is_dead = |item: &Item| match judge(item.position) {
-        Retention::Unknown => match Verified::read(parts, item.location)? {
-            Some(message) => Ok(!is_survivor(view, label, item, &message)?),
-            None => Ok(false),
-        },
-        retention => Ok(retention == Retention::Gone),
-    };
-    items.iter().map(is_dead).collect()
+    if let Some(verdicts) = scans.get(&(label.space, label.topic)).and_then(judge) {
+        return Ok(verdicts);
+    }
+    let scan = Retained::scan(view, label.space, label.topic, |_| parts.counters.records_scanned.add(1))?;
+    let verdicts = judge(&scan).expect("a scan knows all messages of its own view");
+    scans.insert((label.space, label.topic), scan);
+    Ok(verdicts)
 }

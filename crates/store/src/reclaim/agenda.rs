@@ -48,12 +48,14 @@ struct Review {
 
 impl Agenda {
     /// Finds the segments that are due, unless some are left from before. If it `is_impatient`, each new catalog makes all of them due.
-    pub fn plan(&mut self, catalog: &Catalog, sizes: &Sizes, is_impatient: bool) {
+    /// Gives the topics whose segments are due because their settings have changed.
+    pub fn plan(&mut self, catalog: &Catalog, sizes: &Sizes, is_impatient: bool) -> BTreeSet<TopicId> {
+        let mut changed_topics = BTreeSet::new();
         if !self.due.is_empty() {
-            return;
+            return changed_topics;
         }
         if self.planned.replace(catalog.version) != Some(catalog.version) {
-            self.check_premises(catalog, sizes);
+            changed_topics = self.check_premises(catalog, sizes);
             let (now, replayed) = (catalog.now(), SegmentId::of(catalog.replay_from()));
             let is_due = |review: &Review| is_impatient || review.next_at <= now;
             let candidates =
@@ -67,9 +69,10 @@ impl Agenda {
             self.earned -= earned;
             self.draw(catalog, earned + usize::from(is_time));
         }
+        changed_topics
     }
 
-    fn check_premises(&mut self, catalog: &Catalog, sizes: &Sizes) {
+    fn check_premises(&mut self, catalog: &Catalog, sizes: &Sizes) -> BTreeSet<TopicId> {
         let premises = catalog.summaries.iter().flat_map(|(&space, summary)| {
             let topics = summary.topics.iter();
             topics.map(move |eras| {
@@ -78,7 +81,7 @@ impl Agenda {
             })
         });
         if premises.clone().eq(self.premises.iter().map(|(&key, &premise)| (key, premise))) {
-            return;
+            return BTreeSet::new();
         }
         let mut changed = std::mem::replace(&mut self.premises, premises.collect());
         changed.retain(|key, premise| self.premises.get(key) != Some(premise));
@@ -86,6 +89,7 @@ impl Agenda {
         if !topics.is_empty() {
             self.reviews.retain(|&segment, _| !sizes.may_have_topics(catalog, segment, &topics));
         }
+        topics
     }
 
     /// Makes the segments due that have gone unseen for longest, as far as anything has changed since.

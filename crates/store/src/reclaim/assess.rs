@@ -1,6 +1,6 @@
 //! Decides whether a segment is worth emptying now, and if not, when to look again.
 //!
-//! These are only guesses about cost. What is dropped is decided by [`is_survivor`], by [`Fate::Gone`], by [`Lives`] and, for
+//! These are only guesses about cost. What is dropped is decided by [`Fate::Gone`], by [`Lives`] and, for
 //! damaged bytes, by [`crate::repair::suspect_those_held`].
 
 use runnel_model::ids::LogTime;
@@ -11,7 +11,7 @@ use crate::contents::{self, EncodedPiece, Item, Label, Piece};
 use crate::error::{Error, Fault};
 use crate::ledger::View;
 use crate::parts::Parts;
-use crate::read::{self, Verified};
+use crate::read;
 use crate::repair::Listed;
 use crate::segments::SegmentId;
 
@@ -19,6 +19,8 @@ use crate::segments::SegmentId;
 const MOVE_OVERHEAD_BYTES: u64 = 64;
 /// How many messages are looked up to guess how much of a segment is held.
 const SAMPLES: u64 = 32;
+/// A look at a segment costs about as much as to copy one in so many of its bytes.
+const LOOK_COST_DIVISOR: u64 = 16;
 /// A message that is within its history is presumed to be held until it is this old, or as old as
 /// its topic's `idle`. After that its channel may well have died or been deleted.
 const PRESUMED_HELD_MS: u64 = 3_600_000;
@@ -59,7 +61,7 @@ pub struct Pressure {
 pub fn assess(
     parts: &Parts,
     view: &View,
-    lives: &Lives,
+    lives: &mut Lives,
     segment: SegmentId,
     pressure: Pressure,
 ) -> Result<Assessment, Fault> {
@@ -125,7 +127,7 @@ pub fn assess(
     let in_doubt: u64 = doubtful.iter().flat_map(|piece| &piece.items).map(cost).sum();
     let mut held = presumed + in_doubt;
     if presumed <= limit && held > limit {
-        held = presumed + sample(parts, view, &doubtful, in_doubt)?;
+        held = presumed + sample(parts, view, lives, &doubtful, in_doubt, urgent)?;
     }
     if held <= limit {
         return Ok(Assessment::Empty);
@@ -145,8 +147,16 @@ fn is_leaving(label: &Label, until: LogTime, now: LogTime) -> bool {
 }
 
 /// Guesses how much of the pieces' `total` cost is held, from messages at even steps through it.
-fn sample(parts: &Parts, view: &View, pieces: &[Piece], total: u64) -> Result<u64, Fault> {
+fn sample(
+    parts: &Parts,
+    view: &View,
+    lives: &mut Lives,
+    pieces: &[Piece],
+    total: u64,
+    is_urgent: bool,
+) -> Result<u64, Fault> {
     let step = total.div_ceil(SAMPLES);
+    let at_stake = if is_urgent { step } else { step / LOOK_COST_DIVISOR };
     let (mut passed, mut held) = (step / 2, 0);
     for Piece { label, items } in pieces {
         for item in items {
@@ -154,7 +164,12 @@ fn sample(parts: &Parts, view: &View, pieces: &[Piece], total: u64) -> Result<u6
             passed += cost(item);
             if steps > 0 {
                 let is_held = match Listed::read(parts, *label, *item)? {
-                    Listed::Intact(message) => is_survivor(view, label, item, &message)?,
+                    Listed::Intact(message) => match message.stored().key() {
+                        Some(key) => {
+                            read::inherited_record(view, label.space, key)?.keeps_locally(item.position)
+                        }
+                        None => lives.may_be_held(parts, view, label, item.position, steps * at_stake)?,
+                    },
                     Listed::Spoilt(_) | Listed::Gone => false,
                 };
                 held += if is_held { steps * step } else { 0 };
@@ -162,10 +177,4 @@ fn sample(parts: &Parts, view: &View, pieces: &[Piece], total: u64) -> Result<u6
         }
     }
     Ok(held)
-}
-
-/// Whether a message's record still holds it. The view must have its space.
-pub fn is_survivor(view: &View, label: &Label, item: &Item, message: &Verified) -> Result<bool, Fault> {
-    let record = read::inherited_record(view, label.space, message.key())?;
-    Ok(record.keeps_locally(item.position))
 }

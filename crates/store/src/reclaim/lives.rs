@@ -6,6 +6,9 @@
 //! - A lookup is remembered, and settles the channel's other messages. That suits streams.
 //! - All of the topic's records are [scanned](crate::retained) once recent lookups have cost about as much. That suits
 //!   many channels with a few messages each, and old segments, which are no longer in the page cache.
+//!
+//! A nameless message can't be looked up, so it stays unless the last scan says that it has gone. That may keep what has died
+//! since, and never drops what is held. The scan is renewed once the doubt has cost about as much as another would.
 
 use std::collections::{BTreeMap, HashMap};
 
@@ -23,6 +26,10 @@ use crate::retained::{Bounds, Retained, Retention, goes_if_read};
 
 /// About so many records can be scanned in the time of one read and lookup.
 const RECORDS_PER_LOOKUP: u64 = 8;
+/// About so many bytes of messages can be copied in the time that one record is scanned.
+const COPIED_BYTES_PER_RECORD: u64 = 128;
+/// A scan of so few records costs no more than the lookups of one look at a segment, so it is renewed whenever it is out of date.
+const FREE_RECORDS: u64 = 32 * RECORDS_PER_LOOKUP;
 /// The most lookups that are remembered for one topic in one space. They take 132 KiB.
 const MAX_REMEMBERED: usize = 3_500;
 /// What has not been used for this long gives its memory back.
@@ -42,7 +49,19 @@ struct Known {
     counted_from: LogTime,
     scan: Option<Retained>,
     scanned_records: u64,
+    /// What keeping nameless messages by `scan` has cost, as a number of records that could have been scanned.
+    cost_of_doubt: u64,
     used_at: LogTime,
+}
+
+impl Known {
+    fn renew_scan(&mut self, parts: &Parts, view: &View, label: &Label) -> Result<(), Fault> {
+        let mut scanned_records = 0;
+        let scan = Some(Retained::scan(view, label.space, label.topic, |_| scanned_records += 1)?);
+        *self = Known { scan, scanned_records, ..Known::default() };
+        parts.counters.records_scanned.add(scanned_records as usize);
+        Ok(())
+    }
 }
 
 impl Lives {
@@ -86,18 +105,16 @@ impl Lives {
         let pays = |records| known.lookups * RECORDS_PER_LOOKUP > records;
         let channels = || summary.eras(topic).map_or(0, |eras| eras.stats.channels(summary.time));
         if pays(known.scanned_records) && pays(channels()) {
-            let mut scanned_records = 0;
-            let scan = Some(Retained::scan(view, space, topic, |_| scanned_records += 1)?);
-            *known = Known { scan, scanned_records, ..Known::default() };
-            parts.counters.records_scanned.add(scanned_records as usize);
+            known.renew_scan(parts, view, &piece.label)?;
         }
         known.used_at = summary.time;
         self.remainder(view, piece)
     }
 
-    /// Whether a message's record still holds it. The view must have its space.
+    /// Whether a message must be copied if its segment is emptied. The view must have its space.
     pub fn is_survivor(
         &mut self,
+        parts: &Parts,
         view: &View,
         label: &Label,
         at: Position,
@@ -107,7 +124,10 @@ impl Lives {
         if let Some((bounds, _)) = known.looked_up.get(&at.life).filter(|it| it.1 == view.catalog.version) {
             return Ok(!bounds.has_gone(at.seq, false));
         }
-        let record = read::inherited_record(view, label.space, message.key())?;
+        let Some(key) = message.stored().key() else {
+            return self.may_be_held(parts, view, label, at, message.0.len() as u64);
+        };
+        let record = read::inherited_record(view, label.space, key)?;
         if known.looked_up.len() >= MAX_REMEMBERED {
             known.looked_up.clear();
         }
@@ -115,6 +135,30 @@ impl Lives {
         known.looked_up.insert(at.life, (bounds, view.catalog.version));
         known.lookups += 1;
         Ok(!bounds.has_gone(at.seq, false))
+    }
+
+    /// Judges a nameless message by a scan. To keep it wrongly would cost as much as to copy `bytes_at_stake`.
+    pub fn may_be_held(
+        &mut self,
+        parts: &Parts,
+        view: &View,
+        label: &Label,
+        at: Position,
+        bytes_at_stake: u64,
+    ) -> Result<bool, Fault> {
+        let (known, catalog) = (self.0.entry((label.space, label.topic)).or_default(), &view.catalog);
+        known.cost_of_doubt += bytes_at_stake.div_ceil(COPIED_BYTES_PER_RECORD);
+        let pays = known.cost_of_doubt + FREE_RECORDS > known.scanned_records;
+        if known.scan.as_ref().is_none_or(|scan| pays && !scan.is_current(label.space, catalog)) {
+            known.renew_scan(parts, view, label)?;
+        }
+        known.used_at = catalog.heirs(label.space).next().map_or(0, |heir| heir.summary.time);
+        Ok(known.scan.as_ref().is_none_or(|scan| scan.judge(label, catalog)(at) != Retention::Gone))
+    }
+
+    /// Sees to it that no nameless message of some topics is kept that has died by now.
+    pub fn forget_scans(&mut self, is_affected: impl Fn(TopicId) -> bool) {
+        self.0.retain(|&(_, topic), _| !is_affected(topic));
     }
 
     /// Forgets what has not been used for long. A quiet space's time lags, so each goes by its own.

@@ -19,8 +19,8 @@ use runnel_model::storage::{Done, Room, RoomWanted};
 use runnel_model::summary::Fate;
 
 use self::agenda::Agenda;
+pub use self::assess::cost;
 use self::assess::{Assessment, MAX_WAIT_MS, Pressure, assess};
-pub use self::assess::{cost, is_survivor};
 pub use self::gauge::Gauge;
 use self::lives::Lives;
 use self::sizes::Sizes;
@@ -80,7 +80,8 @@ impl Reclaimer {
         gauge.set_sizes(self.sizes.totals());
         self.watch_repairs(parts);
         let catalog = parts.ledger.view().catalog;
-        self.agenda.plan(&catalog, &self.sizes, self.is_impatient);
+        let changed_topics = self.agenda.plan(&catalog, &self.sizes, self.is_impatient);
+        self.lives.forget_scans(|topic| changed_topics.contains(&topic));
         self.lives.expire(&catalog);
 
         let wanted =
@@ -149,6 +150,11 @@ impl Reclaimer {
         let Some(haul) = self.consider(parts, kept, segment, 0, done)? else { return Ok(false) };
         self.sizes.invalidate(segment);
         self.remove(parts, kept, &[segment], haul).map(|()| true)
+    }
+
+    /// From now on nothing is copied that the last checkpoint does not hold.
+    pub fn forget_scans(&mut self) {
+        self.lives.forget_scans(|_| true);
     }
 
     /// Has a segment measured and assessed again, because its contents have changed.
@@ -234,7 +240,7 @@ impl Reclaimer {
         let mut next_at = view.catalog.now();
         let assessment = match self.evacuating.remove(&segment) {
             true => Ok(Assessment::Empty),
-            false => assess(parts, &view, &self.lives, segment, self.pressure),
+            false => assess(parts, &view, &mut self.lives, segment, self.pressure),
         };
         let survivors = assessment.and_then(|assessment| match assessment {
             Assessment::Empty => {
@@ -331,7 +337,9 @@ fn haul_survivors(
     while !listing.is_empty() {
         listing.read_some(parts, |label, item, listed| {
             match listed {
-                Listed::Intact(message) if lives.is_survivor(view, &label, item.position, &message)? => {
+                Listed::Intact(message)
+                    if lives.is_survivor(parts, view, &label, item.position, &message)? =>
+                {
                     haul.push(label, item.position, &message.0);
                 }
                 Listed::Intact(_) => {}

@@ -1,8 +1,9 @@
 //! Which messages of some channels an export has to send, and which of them the [scan](super::scan) has found.
 
 use runnel_model::channel::{Key, Record};
+use runnel_model::ids::TopicId;
+use runnel_model::message::{NameHash, Stored};
 use runnel_proto::Position;
-use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// It takes 32 bytes for each channel that holds messages, and a bit for each message.
 #[derive(Default)]
@@ -32,8 +33,8 @@ pub struct Line {
     pub is_unread: bool,
 }
 
-fn hash(key: Key) -> u32 {
-    xxh3_64_with_seed(key.name, key.topic.0.into()) as u32
+fn hash(topic: TopicId, name: NameHash) -> u32 {
+    topic.0 ^ name.0
 }
 
 impl Checklist {
@@ -43,7 +44,8 @@ impl Checklist {
         let up_to = |seq: u64| (seq + 1).saturating_sub(first_seq).min(most) as u32;
         let (messages, committed) = (up_to(record.last), up_to(record.read_by_all()));
         if messages > 0 {
-            let (life, first_tick, key_hash) = (record.life, self.messages, hash(key));
+            let (life, first_tick, key_hash) =
+                (record.life, self.messages, hash(key.topic, NameHash::of(key.name)));
             self.channels.push(Channel { life, first_seq, first_tick, messages, committed, key_hash });
             self.messages += messages;
             self.ticks.resize(self.messages.div_ceil(u64::BITS) as usize, 0);
@@ -79,9 +81,10 @@ impl Checklist {
     }
 
     /// Gives false if the message has a tick already, or is listed under another key.
-    pub fn tick(&mut self, line: Line, key: Key) -> bool {
+    pub fn tick(&mut self, line: Line, message: Stored) -> bool {
+        let key_hash = hash(message.topic, message.name_hash());
         // An empty list may have replaced the one that the line is from.
-        let is_due = self.unticked() > 0 && line.key_hash == hash(key) && !self.is_ticked(line);
+        let is_due = self.unticked() > 0 && line.key_hash == key_hash && !self.is_ticked(line);
         if is_due {
             self.ticks[(line.tick / u64::BITS) as usize] |= 1 << (line.tick % u64::BITS);
             self.ticked += 1;

@@ -306,7 +306,7 @@ impl Import {
         Ok(false)
     }
 
-    /// Its record has yet to come. If that does not hold it, it is garbage. If it has another name, a read finds damage.
+    /// Its record has yet to come. If that does not hold it, it is garbage. If it is another channel's, a read finds damage.
     fn take_scanned(&mut self, position: Position, unread: bool, bytes: Bytes) -> Result<(), Malformed> {
         let (stored, summary) = (Stored::verify(&bytes)?, self.summary.as_ref().ok_or(Malformed)?);
         if stored.is_tombstone() || stored.channel.len() > MAX_NAME_BYTES {
@@ -321,7 +321,7 @@ impl Import {
     fn take_message(&mut self, seq: u64, bytes: Bytes) -> Result<(), Malformed> {
         let (topic, name, record) = self.channel.as_ref().ok_or(Malformed)?;
         let (stored, position) = (Stored::verify(&bytes)?, record.position(seq));
-        if (stored.topic, stored.channel) != (*topic, name) || !record.keeps_locally(position) {
+        if !stored.matches(Key { topic: *topic, name }) || !record.keeps_locally(position) {
             return Err(Malformed);
         }
         let summary = self.summary.as_ref().ok_or(Malformed)?;

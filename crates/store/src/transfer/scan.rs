@@ -288,7 +288,7 @@ impl Portion {
                 (span.take(location).and_then(Verified::intact), &self.riders[place])
             {
                 let state = &mut *rider.state.lock();
-                if state.checklist.tick(line, message.key()) {
+                if state.checklist.tick(line, message.stored()) {
                     state.inbox_bytes += message.0.len();
                     state.inbox.push_back(Found { position, is_unread: line.is_unread, message });
                 }

@@ -134,6 +134,7 @@ fn unread_messages_stay_although_a_restart_or_their_number_makes_checkpoints_for
 fn after_a_restart_a_stream_that_has_been_read_costs_one_sample_and_one_more_read() {
     let drive = Drive::new(0);
     let mut rig = Rig::new(drive.open(TINY).unwrap(), NEVER, HISTORY);
+    rig.nameless_percent = 0;
     (0..1_000).for_each(|_| _ = rig.send("stream", 100));
     rig.chatter(20).unwrap();
     let mut rig = rig.resume(drive.open(TINY).unwrap());

@@ -16,10 +16,18 @@ const SECRET: &str = "secret-diagnosis";
 
 /// Plays the broker's part in a pass. Gives the last report, which has an obstacle if the pass has not ended.
 fn try_to_erase(rig: &mut Rig) -> Result<ErasureReport, Error> {
+    order_erasure(rig);
+    pursue_erasure(rig)
+}
+
+pub fn order_erasure(rig: &mut Rig) {
     rig.wait(1);
     let cutoff = rig.shard.summary.time;
     rig.erasure =
         ErasureOrder { cutoff, is_reached: true, pace: ErasurePace::Full, ..ErasureOrder::default() };
+}
+
+pub fn pursue_erasure(rig: &mut Rig) -> Result<ErasureReport, Error> {
     let mut report = ErasureReport::default();
     for _ in 0..8 {
         rig.buffer.leave_segment(report.log_end);
@@ -32,14 +40,14 @@ fn try_to_erase(rig: &mut Rig) -> Result<ErasureReport, Error> {
                 report = latest;
             }
         }
-        if report.erased_before == cutoff {
+        if report.erased_before == rig.erasure.cutoff {
             break;
         }
     }
     Ok(report)
 }
 
-fn erase(rig: &mut Rig) {
+pub fn erase(rig: &mut Rig) {
     let report = try_to_erase(rig).unwrap();
     assert_eq!(report.erased_before, rig.shard.summary.time, "{report:?}");
 }

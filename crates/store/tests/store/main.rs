@@ -6,6 +6,7 @@ mod folder;
 mod formats;
 mod jobs;
 mod log;
+mod nameless;
 mod reclaim;
 mod repair;
 mod rescue;

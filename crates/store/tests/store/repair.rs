@@ -1,7 +1,7 @@
 //! A damaged message gets a tombstone, and any intact copy takes its place.
 
 use runnel_model::ids::SpaceId;
-use runnel_model::message::{Location, Stored};
+use runnel_model::message::{Location, NameHash, Stored};
 use runnel_model::storage::{
     Copies, Done, FindCopies, Job, JobId, Missing, Positioned, REPAIR_BATCH, Remainder, Repair, Repaired,
 };
@@ -198,7 +198,12 @@ fn a_copy_that_is_damaged_or_of_another_channel_or_a_tombstone_is_not_stored() {
     let (mut flipped, mut foreign) = (bytes.to_vec(), Vec::new());
     *flipped.last_mut().unwrap() ^= 1;
     Stored::encode(&mut foreign, TOPIC, b"chat-0", 0, &Default::default());
-    let wrong = [flipped.into(), foreign.into(), tombstone.bytes].map(|bytes| Positioned { position, bytes });
+    let mut nameless = Vec::new();
+    Stored::encode_nameless(&mut nameless, TOPIC, NameHash::of(b"chat-0"), 0, &Default::default());
+    let in_place_of_a_tombstone = Positioned { position, bytes: nameless.clone().into() };
+    assert!(find_copies(&sound.store, vec![in_place_of_a_tombstone]).messages.is_empty());
+    let wrong = [flipped.into(), foreign.into(), nameless.into(), tombstone.bytes]
+        .map(|bytes| Positioned { position, bytes });
     let result = step(&damaged.store, SPACE, wrong.into(), Position::START).unwrap();
     assert_eq!((result.removed, result.tombstones.len()), (0, 1));
 }

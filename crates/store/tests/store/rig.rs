@@ -8,7 +8,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use runnel_model::channel::{Eras, Key, Record};
 use runnel_model::ids::{GroupId, LogTime, SessionId, SpaceId, TopicId};
-use runnel_model::message::{Address, Location, Stored};
+use runnel_model::message::{Address, Location, NameHash, Stored};
 use runnel_model::notes::Note;
 use runnel_model::storage::{
     Changes, Checkpoint, Done, EntryHeader, ErasureOrder, Job, JobId, Log, Mark, Missing, Placed, Read,
@@ -172,6 +172,8 @@ pub struct Rig {
     /// Goes with every checkpoint.
     pub erasure: ErasureOrder,
     pub allows_sorting: bool,
+    /// So many of a hundred messages are nameless. The same sends choose the same ones in every rig.
+    pub nameless_percent: u64,
     changed: BTreeSet<String>,
     changes: Changes,
     synced: Address,
@@ -192,6 +194,7 @@ impl Rig {
             last_entry,
             erasure,
             allows_sorting: false,
+            nameless_percent: 50,
             changed,
             changes,
             synced,
@@ -214,7 +217,8 @@ impl Rig {
             assert_eq!(saved.summary, shard.summary);
             assert_eq!(saved.sessions, [(SessionId(count as u64), Bytes::from("outcomes"))]);
         }
-        Rig { shard, checkpoints: self.checkpoints, answered: count, ..Rig::new(opened, 0, 0) }
+        let Rig { checkpoints, nameless_percent, .. } = self;
+        Rig { shard, checkpoints, answered: count, nameless_percent, ..Rig::new(opened, 0, 0) }
     }
 
     pub fn send(&mut self, name: &str, length: usize) -> Position {
@@ -232,10 +236,12 @@ impl Rig {
             format!("{name} {} {} ", summary.lives, record.last).bytes().cycle().take(length).collect();
         let mut bytes = Vec::new();
         let send = wire::Send { body: body.clone(), headers: Vec::new() };
-        Stored::encode(&mut bytes, TOPIC, name.as_bytes(), summary.time, &send);
         if is_tombstone {
-            bytes.clear();
             Stored::encode_tombstone(&mut bytes, TOPIC, name.as_bytes(), summary.time);
+        } else if xxh3_64_with_seed(name.as_bytes(), record.last) % 100 < self.nameless_percent {
+            Stored::encode_nameless(&mut bytes, TOPIC, NameHash::of(name.as_bytes()), summary.time, &send);
+        } else {
+            Stored::encode(&mut bytes, TOPIC, name.as_bytes(), summary.time, &send);
         }
         let header =
             EntryHeader { space: SPACE, index: self.last_entry.0.index + 1, ..EntryHeader::default() };

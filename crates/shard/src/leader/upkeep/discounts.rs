@@ -170,7 +170,8 @@ impl Discounts {
         } else {
             let job = cx.local.jobs.expect(cx.shard, Purpose::Sweep);
             let limit = (last + 1 - next).min(MEASURED_AT_ONCE.into()) as u32;
-            cx.local.jobs.push(Job::Measure(job, plan_read(slot, &record, next, limit, 0, cx)));
+            let read = plan_read(slot, &record, next, limit, 0, cx);
+            cx.local.jobs.push(Job::Measure(job, read, cx.state.summary.has_nameless));
             self.stage = Stage::Measuring(job, Measurement { unmeasured: next..=last, ..measurement });
         }
     }

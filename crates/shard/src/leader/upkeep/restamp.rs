@@ -431,7 +431,8 @@ impl Restamps {
             }
             None => {
                 let job = cx.local.jobs.expect(cx.shard, Purpose::Sweep);
-                cx.local.jobs.push(Job::Measure(job, plan_read(slot, &record, next, limit, 0, cx)));
+                let read = plan_read(slot, &record, next, limit, 0, cx);
+                cx.local.jobs.push(Job::Measure(job, read, cx.state.summary.has_nameless));
                 restamp.search = Some((job, Search::Size(split)));
             }
         }
