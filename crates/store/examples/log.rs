@@ -1,8 +1,10 @@
 //! Times the log's writer on a real disk, while checkpoints and reclaiming free its old segments.
 //!
-//! `cargo run --release -p runnel-store --example log -- FOLDER LOGS MB_PER_SECOND_EACH SECONDS`, where the folder
-//! does not exist. The load is open loop: each batch has what has arrived since the last.
+//! `cargo run --release -p runnel-store --example log -- FOLDER LOGS MB_PER_SECOND_EACH SECONDS [HISTORY_SECONDS]`,
+//! where the folder does not exist. The load is open loop: each batch has what has arrived since the last. With a history, segments
+//! stay for so long and leave the page cache meanwhile, as they do in an hour.
 
+use std::collections::VecDeque;
 use std::path::{Path, PathBuf};
 use std::sync::mpsc::{Receiver, channel};
 use std::time::{Duration, Instant};
@@ -29,15 +31,37 @@ fn clock() -> Duration {
     START.elapsed()
 }
 
-fn reclaim(store: &Store, replay_starts: Receiver<Address>) -> Result<(), Error> {
-    for replay_from in replay_starts {
+fn reclaim(
+    store: &Store,
+    path: &Path,
+    history: Duration,
+    replay_starts: Receiver<Address>,
+) -> Result<(), Error> {
+    let (mut kept, mut uncached) = (VecDeque::new(), 1);
+    for latest in replay_starts {
+        kept.push_back(latest);
+        while !history.is_zero() && uncached < latest.0 >> 32 {
+            let file = std::fs::File::open(path.join(format!("log/{uncached:010}.log")))?;
+            #[cfg(target_os = "linux")]
+            rustix::fs::fadvise(file, 0, None, rustix::fs::Advice::DontNeed).map_err(std::io::Error::from)?;
+            uncached += 1;
+        }
+        if CHECKPOINT_INTERVAL * kept.len() as u32 <= history {
+            continue;
+        }
+        let replay_from = kept.pop_front().expect("it has one");
         store.run(Job::Checkpoint(Checkpoint { replay_from, ..Checkpoint::default() }), &mut Vec::new())?;
         while store.reclaim(&mut Vec::new())? {}
     }
     Ok(())
 }
 
-fn write(path: &Path, bytes_per_second: f64, measured: Duration) -> Result<Vec<Sample>, Error> {
+fn write(
+    path: &Path,
+    bytes_per_second: f64,
+    measured: Duration,
+    history: Duration,
+) -> Result<Vec<Sample>, Error> {
     std::fs::create_dir(path)?;
     let folder = Folder::lock(path)?;
     let Opened { store, mut buffer, mut writer, .. } =
@@ -46,9 +70,9 @@ fn write(path: &Path, bytes_per_second: f64, measured: Duration) -> Result<Vec<S
     let mut entries = data.chunks_exact(ENTRY_BYTES).cycle();
     std::thread::scope(|scope| {
         let (checkpoint, replay_starts) = channel();
-        scope.spawn(|| reclaim(&store, replay_starts).expect("reclaiming succeeds"));
+        scope.spawn(|| reclaim(&store, path, history, replay_starts).expect("reclaiming succeeds"));
         let (start, mut written, mut checkpoints, mut samples) = (Instant::now(), 0, 1, Vec::new());
-        while start.elapsed() < WARM_UP + measured {
+        while start.elapsed() < WARM_UP + history + measured {
             let (now, mut last) = (start.elapsed(), None);
             while (written as f64) < bytes_per_second * now.as_secs_f64() && buffer.len() < MAX_BATCH_BYTES {
                 last = entries.next().map(|entry| buffer.append_entry(EntryHeader::default(), entry));
@@ -60,13 +84,15 @@ fn write(path: &Path, bytes_per_second: f64, measured: Duration) -> Result<Vec<S
                 continue;
             };
             writer.write(&mut batch)?;
-            samples.extend((now >= WARM_UP).then(|| Sample { took: began.elapsed(), bytes }));
+            samples.extend((now >= WARM_UP + history).then(|| Sample { took: began.elapsed(), bytes }));
             buffer.recycle(batch);
             if now >= CHECKPOINT_INTERVAL * checkpoints {
                 checkpoints += 1;
                 checkpoint.send(last).expect("reclaiming goes on");
             }
         }
+        let files = store.counters().into_iter().filter(|(name, _)| name.starts_with("segments_fr"));
+        println!("{:?}", Vec::from_iter(files));
         Ok(samples)
     })
 }
@@ -76,9 +102,15 @@ fn main() -> Result<(), Error> {
     let number =
         |at| std::env::args().nth(at).and_then(|text| text.parse().ok()).expect("give three numbers");
     let [logs, megabytes, seconds]: [u32; 3] = [2, 3, 4].map(number);
+    let history = Duration::from_secs(if std::env::args().len() > 5 { number(5).into() } else { 0 });
     std::fs::create_dir(&path)?;
     let run = |log: u32| {
-        write(&path.join(log.to_string()), f64::from(megabytes) * 1e6, Duration::from_secs(seconds.into()))
+        write(
+            &path.join(log.to_string()),
+            f64::from(megabytes) * 1e6,
+            Duration::from_secs(seconds.into()),
+            history,
+        )
     };
     let results: Result<Vec<_>, _> = std::thread::scope(|scope| {
         let threads: Vec<_> = (0..logs).map(|log| scope.spawn(move || run(log))).collect();

@@ -39,8 +39,8 @@ counters! {
     index_records, index_record_bytes, index_runs, index_run_bytes,
     index_moves, index_move_bytes, index_contents, index_contents_bytes,
     index_entries_dropped, index_sweeps, index_scrubs,
-    segments_assessed, segments_reclaimed, segments_recycled, segments_sorted, relocated_messages, relocated_bytes,
-    moved_reads, exported_bytes, exports_passed_over, exports_scanned,
+    segments_assessed, segments_reclaimed, segments_recycled, segments_rehashed, segments_sorted,
+    relocated_messages, relocated_bytes, moved_reads, exported_bytes, exports_passed_over, exports_scanned,
     imported_bytes, scrubbed_bytes, repaired_messages,
     records_scanned, erasure_passes, erasure_judged_segments, erased_messages, erasure_written_bytes,
 }

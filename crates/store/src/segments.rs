@@ -16,7 +16,7 @@ use runnel_proto::id;
 use crate::disk::{Disk, File, files_to_keep_open};
 use crate::error::{Error, Fault, is_bad_sector};
 
-/// The end of each [`SegmentId::sums_name`].
+/// The end of each [`SegmentId::sums_name`] and [`SegmentId::own_sums_name`].
 pub const SUMS_ENDING: &str = ".sums";
 /// The most segments that are open for reading at once.
 const MAX_OPEN_FILES: usize = 128;
@@ -55,6 +55,11 @@ impl SegmentId {
     /// The file that says [what the segment's file held](crate::log::OldSectors) before it was recycled.
     pub fn sums_name(self) -> String {
         format!("{:010}{SUMS_ENDING}", self.0)
+    }
+
+    /// The file that says [what the segment itself holds](crate::log::OwnSums).
+    pub fn own_sums_name(self) -> String {
+        format!("{:010}.own{SUMS_ENDING}", self.0)
     }
 
     pub fn from_file_name(name: &str) -> Option<SegmentId> {

@@ -14,7 +14,7 @@ use crate::counters::Counters;
 use crate::disk::{Disk, File};
 use crate::error::is_bad_sector;
 use crate::folder::if_present;
-use crate::log::{OldSectors, Secret, Throughput};
+use crate::log::{OldSectors, OwnSums, Secret, Throughput};
 use crate::options::Options;
 use crate::reserve::is_out_of_room;
 use crate::segments::SegmentId;
@@ -63,6 +63,7 @@ pub struct Spares {
     options: Options,
     secret: Secret,
     throughput: Arc<Throughput>,
+    pub own_sums: OwnSums,
     /// The oldest is used first, so that none keeps its old messages for long.
     ready: Mutex<VecDeque<Spare>>,
     /// The files of an earlier run's spares. To remove one takes 5 ms, so a start does not wait for that.
@@ -83,6 +84,7 @@ impl Spares {
     ) -> Spares {
         let (ready, paused, newest_recycled) = Default::default();
         Spares {
+            own_sums: OwnSums::new(disk.clone()),
             disk,
             counters,
             options,
@@ -118,7 +120,9 @@ impl Spares {
         let usual = self.options.segment_bytes;
         let fits = length.is_some_and(|length| length.abs_diff(usual) <= usual / 4);
         let is_wanted = fits && self.most_ready()? > self.ready.lock().len();
-        if is_wanted && let Some(spare) = self.recycle(segment)? {
+        let spare = if is_wanted { self.recycle(segment)? } else { None };
+        self.own_sums.forget(segment)?;
+        if let Some(spare) = spare {
             self.counters.segments_recycled.add(1);
             self.ready.lock().push_back(spare);
             return Ok(());
@@ -129,16 +133,7 @@ impl Spares {
     /// Records what a segment's file holds and makes it a spare, unless that fails or does not pay.
     fn recycle(&self, segment: SegmentId) -> io::Result<Option<Spare>> {
         let file = self.disk.open(&segment.file_name())?;
-        // Reading each file back from the device would take as much of its bandwidth as the log does.
-        if self.throughput.is_busy() && !file.is_cached(file.length()? / 2) {
-            return Ok(None);
-        }
-        // The hashes must be of what a power cut would leave.
-        file.sync()?;
-        let old = match OldSectors::of(&*file, self.secret) {
-            Err(error) if is_bad_sector(&error) => return Ok(None),
-            old => old?,
-        };
+        let Some(old) = self.hashes_of(segment, &*file)? else { return Ok(None) };
         let sums_name = format!("{RECYCLED}{segment}.sums{ENDING}");
         let sums = self.disk.create(&sums_name)?;
         match sums.try_write_at(&old.0, 0) {
@@ -152,6 +147,24 @@ impl Spares {
         // Large writes have left large pages in the system's cache, and every small one would dirty a whole such page.
         file.uncache_from(0);
         Ok(Some(Spare { name, sums_name: Some(sums_name), old }))
+    }
+
+    /// What a closed segment's file durably holds, unless it would take too much to learn that.
+    fn hashes_of(&self, segment: SegmentId, file: &dyn File) -> io::Result<Option<OldSectors>> {
+        if let Some(hashes) = self.own_sums.load(segment, file.length()?)? {
+            return Ok(Some(hashes));
+        }
+        // Reading each file back from the device would take as much of its bandwidth as the log does.
+        if self.throughput.is_busy() && !file.is_cached(file.length()? / 2) {
+            return Ok(None);
+        }
+        // The hashes must be of what a power cut would leave.
+        file.sync()?;
+        self.counters.segments_rehashed.add(1);
+        match OldSectors::of(file, self.secret) {
+            Err(error) if is_bad_sector(&error) => Ok(None),
+            hashes => hashes.map(Some),
+        }
     }
 
     /// How many spares are worth their room now.
@@ -190,9 +203,10 @@ impl Spares {
     }
 
     /// While the disk is short of room, or the node has been drained, there are no spares. This also removes those
-    /// that only a busy log needs.
+    /// that only a busy log needs, and stores the hashes of the segments that have been closed.
     pub fn pause(&self, paused: bool) -> io::Result<()> {
         self.paused.store(paused, Relaxed);
-        self.remove_all_but(self.most_ready()?)
+        self.remove_all_but(self.most_ready()?)?;
+        if paused { Ok(()) } else { self.own_sums.save() }
     }
 }

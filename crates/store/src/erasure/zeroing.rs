@@ -59,6 +59,7 @@ impl Zeroing {
 
     /// Zeroes the next slice, durably. Nothing may reclaim the segment meanwhile.
     pub fn step(&mut self, parts: &Parts, segment: SegmentId) -> Result<Zeroed, Error> {
+        parts.spares.own_sums.forget(segment)?;
         let reading = |error: io::Error| Error::reading(segment.file_name(), error);
         let file = parts.disk.open(&segment.file_name()).map_err(reading)?;
         let (mut spent, mut bytes) = (0, Vec::new());

@@ -6,6 +6,7 @@
 mod buffer;
 mod frame;
 mod old_sectors;
+mod own_sums;
 mod recovery;
 mod throughput;
 mod writer;
@@ -13,6 +14,7 @@ mod writer;
 pub use buffer::{Batch, LogBuffer};
 pub use frame::{ENTRY_TRAILER_BYTES, Secret, decode_appends, strip_entry_trailer};
 pub use old_sectors::OldSectors;
+pub use own_sums::OwnSums;
 pub use recovery::{check, create, find_replay_start, recover};
 pub use throughput::Throughput;
 pub use writer::LogWriter;

@@ -276,6 +276,12 @@ pub fn check(disk: &dyn Disk, catalog: &Catalog, secret: Secret) -> Result<Repla
     if let Some(&end) = replay.ends.last() {
         sums.remove(&SegmentId::of(end).sums_name());
     }
+    // Erasure's removal of a segment's hashes may not have been durable.
+    for segment in
+        replay.lengths.keys().filter(|&&it| !it.is_kept() && !catalog.standing.erasure.is_stripped(it))
+    {
+        sums.remove(&segment.own_sums_name());
+    }
     replay.leftovers.extend(sums.into_keys());
     match (replay.ends.is_empty(), was_never_written) {
         (true, false) => return Err(Error::Damaged("the log is missing".into())),

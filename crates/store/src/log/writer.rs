@@ -72,6 +72,8 @@ pub struct LogWriter {
     file: Option<Arc<dyn File>>,
     /// What `file` held before.
     old: OldSectors,
+    /// What its batches have put there.
+    written: OldSectors,
     /// The offset in `file` up to which the filler is durable.
     filled_to: usize,
     /// The durable length of `file` is at least this.
@@ -84,7 +86,7 @@ pub struct LogWriter {
 
 impl LogWriter {
     pub(crate) fn new(parts: Arc<Parts>, secret: Secret, number: u64, end: Option<Address>) -> LogWriter {
-        let (was_beyond_filler, file, old, filled_to, length) = Default::default();
+        let (was_beyond_filler, file, old, written, filled_to, length) = Default::default();
         LogWriter {
             parts,
             secret,
@@ -93,6 +95,7 @@ impl LogWriter {
             was_beyond_filler,
             file,
             old,
+            written,
             filled_to,
             length,
             last_written_bytes: 0,
@@ -138,8 +141,11 @@ impl LogWriter {
 
         let file = self.file.clone().filter(|_| self.end == Some(address));
         let is_beyond_filler = file.is_some() && offset + batch_bytes >= self.filled_to;
-        let old_sectors = is_beyond_filler.then(|| self.old.count_in(bytes, offset, self.secret));
+        let closing = file.is_none().then(|| std::mem::take(&mut self.written));
+        let hashes = self.written.put(bytes, offset, self.secret);
+        let old_sectors = is_beyond_filler.then(|| self.old.count_by(hashes, bytes, offset));
         Header { address, number, mark, length, checksum, old_sectors }.encode(bytes, self.secret);
+        self.written.put(&bytes[..SECTOR_BYTES], offset, self.secret);
         if let Some(file) = file {
             self.make_way(&*file, offset + batch_bytes + SECTOR_BYTES)?;
             self.store(&*file, address, bytes)?;
@@ -152,6 +158,12 @@ impl LogWriter {
             }
         } else {
             self.begin_segment(address, bytes)?;
+            // A quiet log can afford to read its files again. The first segment of a run follows one that it has not hashed.
+            if let Some((end, hashes)) = self.end.zip(closing.filter(|it| !it.0.is_empty()))
+                && self.parts.throughput.is_busy()
+            {
+                self.parts.spares.own_sums.add(SegmentId::of(end), hashes);
+            }
         }
 
         (self.number, self.end) = (number + 1, Some(end));

@@ -84,6 +84,18 @@ fn a_deleted_channel_leaves_the_segments_and_the_index_and_its_neighbours_stay_w
 }
 
 #[test]
+fn the_hashes_of_a_segment_go_when_it_is_zeroed() {
+    let drive = Drive::new(0);
+    let mut rig = with_a_secret(&drive, 5);
+    tidy(&rig.store).unwrap();
+    let has_hashes = |drive: &Drive| drive.files().iter().any(|(name, _)| name == "0000000001.own.sums");
+    assert!(has_hashes(&drive));
+    rig.delete(SECRET);
+    erase(&mut rig);
+    assert!(!has_hashes(&drive) && drive.files().iter().any(|(name, _)| name == "0000000001.log"));
+}
+
+#[test]
 fn dead_messages_are_zeroed_whole_in_a_segment_of_several_slices() {
     let drive = Drive::new(0);
     let mut rig = Rig::new(drive.open(Options { segment_bytes: 8 << 20, ..TINY }).unwrap(), NEVER, NEVER);

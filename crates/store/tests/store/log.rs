@@ -591,6 +591,37 @@ fn a_log_keeps_many_spares_only_while_it_is_busy_and_no_sums_outlive_their_use()
     assert_eq!(count(".spare"), 0);
 }
 
+/// A busy log whose closed segments have had their hashes stored, and have not been reclaimed.
+fn with_own_sums(drive: &Drive) -> (Opened, Written, Vec<String>) {
+    let (mut opened, mut written) = (drive.open(TINY).unwrap(), Written::default());
+    written.write(&mut opened, &mut random(0), 40).unwrap();
+    tidy(&opened.store).unwrap();
+    let names = drive.files().into_iter().map(|(name, _)| name);
+    (opened, written, names.filter(|name| name.ends_with(".own.sums")).collect())
+}
+
+#[test]
+fn a_busy_log_recycles_its_files_without_reading_them_even_after_a_restart() {
+    let drive = Drive::new(0);
+    let (_, mut written, own_sums) = with_own_sums(&drive);
+    assert!(own_sums.len() > 5);
+    let spare_sums = |drive: &Drive, written: &mut Written| {
+        let opened = drive.open(TINY).unwrap();
+        written.checkpoint(&opened).unwrap();
+        let names =
+            drive.files().into_iter().map(|(name, _)| name).filter(|name| name.ends_with(".sums.spare"));
+        let contents = Vec::from_iter(names.map(|name| drive.contents(&name).unwrap()));
+        (contents, counter(&opened.store, "segments_rehashed"))
+    };
+    let damaged = drive.clone();
+    own_sums.iter().for_each(|name| damaged.flip_bit(name, 9));
+    let (kept, read) = (spare_sums(&drive, &mut written), spare_sums(&damaged, &mut written));
+    assert_eq!((kept.1, read.1), (0, 4));
+    assert_eq!(kept.0, read.0);
+    let left = |name: &&String| drive.files().iter().any(|file| file.0 == **name);
+    assert!(own_sums.iter().filter(left).count() <= 1);
+}
+
 const SLOW: Duration = Duration::from_secs(1);
 
 #[test]
