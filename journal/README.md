@@ -335,3 +335,6 @@ When you add an entry, add one line for it to the list where it belongs.
 - [3742](3742-old-sends-are-refused-in-an-overload.md) In a lasting overload, a client refuses the sends that have waited 1.5 s.
 - [3743](3743-a-large-message-to-a-crowd.md) What the disk has read for clients stays counted until its worker takes it, and is at most 8 MiB.
 - [3744](3744-a-new-leader-hid-a-long-election.md) The time of an election counts against the new leader's first entry in status.
+- [3880](3880-nameless-messages-in-the-store.md) A nameless message has a hash that checks the index and is never a key, and counts at its size with the name.
+- [3881](3881-reclaiming-without-names.md) Nameless messages are judged by a scan, which is renewed when its doubt has cost as much, and by every pass of erasure.
+- [3882](3882-hashes-are-kept-when-written.md) A busy log keeps its sectors' hashes, so it recycles files that have left the page cache.
