@@ -116,6 +116,7 @@ def proposer(place: str, drafts: str) -> Any:
 def graphs() -> dict[str, Any]:
     places = ("node", "subgraph", "unsaved", "saved", "handoff")
     builders = {f"{it}-{drafts}": proposer(it, drafts) for it in places for drafts in ("aaa", "abc")} | {
+        "asking": proposer("node", 10 * "a"),
         "public": shop(),
         "private": shop(input_schema=MessagesState, output_schema=MessagesState),
         "nested": shop(Nested),

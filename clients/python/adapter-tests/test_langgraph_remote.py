@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import json
+import socket
 import subprocess
 import sys
 import uuid
@@ -163,6 +164,39 @@ async def test_a_reply_is_sent_again_only_if_it_has_not_arrived(
         await turns.reply("c", (await ask(turns, "7", "waiting"))["id"], True)
         await latest(turns, status="failed" if has_arrived else "completed")
     assert ("was cut short after a reply" in caplog.text) == has_arrived
+
+
+@pytest.mark.parametrize("has_arrived", [False, True])
+async def test_a_reply_is_sent_again_after_a_refused_connection_but_not_after_a_timeout(
+    turns: Turns, server: str, has_arrived: bool
+) -> None:
+    async def agent(input: core.RunAgentInput) -> AsyncIterator[core.BaseEvent]:
+        resumes.extend(input.resume or [])
+        is_cut = len(resumes) == 1
+        # As behind a proxy that buffers.
+        events = [it async for it in events_of(nowhere if is_cut and not has_arrived else shop, input)]
+        if is_cut:
+            raise httpx.ReadTimeout("the proxy has given up")
+        for event in events:
+            yield event
+
+    async def handler(turn: Turn) -> AsyncIterator[Any]:
+        try:
+            async for part in ag_ui.run(agent, turn, name="shop"):
+                yield part
+        except httpx.HTTPError as error:
+            raise Postpone(0.01) from error
+
+    resumes: list[core.ResumeEntry] = []
+    with socket.socket() as unused:
+        unused.bind(("127.0.0.1", 0))
+        shop, nowhere = f"{server}/asking", f"http://127.0.0.1:{unused.getsockname()[1]}"
+        async with answering(turns, handler):
+            await turns.reply("c", (await ask(turns, "go", "waiting"))["id"], True)
+            while (turn := await latest(turns))["status"] not in ("failed", "completed"):
+                if turn["wait"] and turn["wait"]["prompt"]["message"] == "Really?":
+                    break
+    assert (turn["status"], len(resumes)) == (("failed", 1) if has_arrived else ("waiting", 2))
 
 
 async def test_parallel_interrupts_fail_with_their_cause(

@@ -76,3 +76,28 @@ async def test_parallel_interrupts_each_get_their_own_reply(turns: Turns) -> Non
         for question in sorted("ab", key=lambda it: it != turn["wait"]["prompt"]["message"]):
             await answer(turns, question, question.upper())
         assert (await latest(turns, status="completed"))["text"] == "a A\n\nb B"
+
+
+async def test_the_reply_to_a_wrapper_s_question_approves_no_stopped_interrupt(turns: Turns) -> None:
+    async def agent(input: core.RunAgentInput) -> AsyncIterator[core.BaseEvent]:
+        if input.messages[-1].content == "ask" and not input.resume:
+            own = core.Interrupt(id="own", reason="confirmation", message="Go on?")
+            outcome = core.RunFinishedInterruptOutcome(interrupts=[own])
+            yield core.RunStartedEvent(thread_id=input.thread_id, run_id=input.run_id)
+            yield core.RunFinishedEvent(thread_id=input.thread_id, run_id=input.run_id, outcome=outcome)
+            return
+        shop = LangGraphAgent(name="shop", graph=graph, emit_interrupt_outcome=True)
+        async for event in shop.run(input.model_copy(update={"thread_id": "fixed"})):
+            yield event
+
+    paid: list[str] = []
+    graph = chain(lambda _: paid.append(interrupt("Pay?"))).compile(InMemorySaver())
+    async with answering(turns, lambda turn: ag_ui.run(agent, turn, name="shop")):
+        await ask(turns, "buy", "waiting")
+        await turns.stop("c")
+        await ask(turns, "ask", "waiting")
+        await answer(turns, "Go on?", "yes")
+        answering_again = asyncio.create_task(answer(turns, "Pay?", "no"))
+        await until(lambda: paid)
+        answering_again.cancel()
+    assert paid == ["no"]

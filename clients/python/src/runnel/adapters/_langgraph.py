@@ -126,8 +126,12 @@ class GraphRun:
                 if "checkpoint_id" in checkpoint and checkpoint.get("agent", agent.name) == agent.name:
                     log.warning("LangGraph has lost the checkpoint %s, and its private state", checkpoint)
         own = next((it for it in self._checkpoints() if it.get("agent") == agent.name), {})
-        if self._resumes and (state.interrupts or "interrupts" in own):
-            agent = addressing(agent, await thread.unanswered(own))
+        if self._resumes:
+            waiting = await thread.unanswered(own)
+            if input.resume:
+                # A wrapper may have asked a question of its own, beside one that a stopped turn has left.
+                waiting &= {it.interrupt_id for it in input.resume}
+            agent = addressing(agent, waiting)
         prepared = await original(agent, input, state, config)
         if prepared["stream"] is not None:
             prepared["stream"] = self._observed(prepared["stream"])

@@ -11,12 +11,13 @@ import copy
 import dataclasses
 import itertools
 import re
+import socket
 from collections.abc import AsyncGenerator, Collection
 from typing import Any
 
 from ag_ui.core import BaseEvent
 
-from ..turns import Turn
+from ..turns import Postpone, Turn
 
 
 def addressing(agent: Any, waiting: Collection[str]) -> Any:
@@ -57,7 +58,7 @@ def _value_of(id: str, entry: Any) -> Any:
 async def at_most_once(
     turn: Turn, step: str, events: AsyncGenerator[BaseEvent, None]
 ) -> AsyncGenerator[BaseEvent, None]:
-    """Makes the resume of a graph in another process. One that has raised before any event does not count."""
+    """Makes the resume of a graph in another process. One that has surely not arrived does not count."""
     name = next(it for n in itertools.count(1) if f"{(it := f'{step}-sent-{n}')}-in-vain" not in turn.steps)
     if name in turn.steps:
         raise RuntimeError(
@@ -71,7 +72,17 @@ async def at_most_once(
             async for event in events:
                 has_begun = True
                 yield event
-    except Exception:
-        if not has_begun:
+    except Exception as error:
+        if not has_begun and _is_in_vain(error):
             await turn.step(f"{name}-in-vain", lambda: None)
         raise
+
+
+def _is_in_vain(error: BaseException) -> bool:
+    """After a timeout, a reset or a proxy's 504 the graph may have run, although no event has come."""
+    status = getattr(getattr(error, "response", error), "status_code", None)
+    if isinstance(error, (ConnectionRefusedError, socket.gaierror)) or status in (429, 503):
+        return True
+    cause = error.__cause__ or error.__context__
+    causes = getattr(error, "exceptions", [cause] if cause else [])
+    return all(map(_is_in_vain, causes)) if causes else isinstance(error, Postpone)
