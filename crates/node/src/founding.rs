@@ -199,7 +199,7 @@ pub fn while_answering<T>(
                 let while_open = Arc::downgrade(&stream);
                 let thread = thread.spawn_scoped(scope, move || {
                     let _closed_with_the_line = stream;
-                    answer(line, own, &callers.offered)
+                    answer(config, line, own, &callers.offered)
                 });
                 answering.extend(thread.ok().map(|thread| (thread, while_open)));
             }
@@ -416,7 +416,12 @@ impl Search<'_> {
 }
 
 /// Says that this node has no cluster. A member of one replies with its description.
-fn answer(mut line: Line, own: &Greeting, offered: &Mutex<Option<Greeting>>) -> io::Result<()> {
+fn answer(
+    config: &Config,
+    mut line: Line,
+    own: &Greeting,
+    offered: &Mutex<Option<Greeting>>,
+) -> io::Result<()> {
     line.stream.set_nonblocking(false)?;
     line.stream.set_read_timeout(Some(TIMEOUT))?;
     let received = &mut BytesMut::new();
@@ -432,6 +437,10 @@ fn answer(mut line: Line, own: &Greeting, offered: &Mutex<Option<Greeting>>) -> 
         let has_address = |offer: &Greeting| {
             offer.cluster.iter().flat_map(|it| &it.members).any(|member| member.address == own.address)
         };
+        // A member gives its number.
+        if let (Some(log), Some(cluster), 0) = (&config.audit_log, &offer.cluster, offer.node) {
+            log.record_init(&line, cluster);
+        }
         let mut offered = offered.lock();
         if has_address(&offer) || !offered.as_ref().is_some_and(has_address) {
             *offered = Some(offer);

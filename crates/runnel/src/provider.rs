@@ -125,7 +125,11 @@ impl Provider {
         };
         let keys = self.runtime.block_on(download).with_context(|| format!("can't fetch {}", self.url))?;
         if let Err(error) = self.keep(&keys) {
-            tracing::warn!(%error, "can't keep the token keys, so a restart will need the provider");
+            tracing::warn!(%error, "can't keep the token keys, so a restart may need the provider");
+            // An older copy may have a key that has been withdrawn.
+            if self.kept().is_none_or(|(kept, _)| kept != keys) {
+                _ = fs::remove_file(&self.kept_file);
+            }
         }
         Ok(keys)
     }
@@ -143,5 +147,41 @@ impl Provider {
     fn kept(&self) -> Option<(String, Duration)> {
         let kept: Kept = serde_json::from_slice(&fs::read(&self.kept_file).ok()?).ok()?;
         (kept.address == self.url.as_str()).then_some((kept.keys, kept.fetched_at.elapsed().ok()?))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::{BufRead, BufReader, Write};
+    use std::net::TcpListener;
+
+    use runnel_auth::Signer;
+
+    use super::*;
+
+    #[test]
+    fn a_copy_that_cannot_be_replaced_does_not_bring_a_withdrawn_key_back() {
+        let (listener, data) = (TcpListener::bind("127.0.0.1:0").unwrap(), tempfile::tempdir().unwrap());
+        let address = format!("http://{}", listener.local_addr().unwrap());
+        let [old, new] = [(); 2].map(|()| {
+            let mut set = KeySet::default();
+            set.add(&Signer::generate());
+            set.to_json()
+        });
+        let answers = [old.clone(), old, new];
+        std::thread::spawn(move || {
+            for (keys, stream) in answers.iter().zip(listener.incoming()) {
+                let mut stream = stream.unwrap();
+                BufReader::new(&stream).lines().find(|line| line.as_ref().unwrap().is_empty());
+                write!(stream, "HTTP/1.1 200 OK\r\ncontent-length: {}\r\n\r\n{keys}", keys.len()).unwrap();
+            }
+        });
+        let provider = Provider::new(&address, data.path()).unwrap();
+        provider.fetch().unwrap();
+        fs::create_dir(provider.kept_file.with_extension("new")).unwrap();
+        for is_still_good in [true, false] {
+            provider.fetch().unwrap();
+            assert_eq!(provider.kept().is_some(), is_still_good);
+        }
     }
 }

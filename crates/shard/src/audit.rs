@@ -12,6 +12,7 @@ use runnel_proto::wire::{Hello, TopicChange, admin, request};
 use serde_json::{Map, Value, json};
 
 /// The names of the clients by which a node's HTTP server reaches the cluster. That server reports its callers itself.
+/// Any holder of a node's certificate can take these names, so their changes and backups are reported all the same.
 const GATEWAYS: [&str; 3] = ["http", "console", "metrics"];
 /// How many relays of a connection, or groups of a topic's change, a record names.
 const MAX_LISTED: usize = 16;
@@ -91,12 +92,12 @@ impl Trail {
         _ = self.greeting.set(Greeting { relayed_for, is_gateway });
     }
 
-    pub fn is_gateway(&self) -> bool {
+    fn is_gateway(&self) -> bool {
         self.greeting.get().is_some_and(|it| it.is_gateway)
     }
 
     pub fn report(&self, grants: Option<&Grants>, act: Act, refusal: Option<&Error>) {
-        if !self.is_gateway() {
+        if !self.is_gateway() || act.purpose == Purpose::Change || act.call == "backup" {
             self.auditor.record(&Record {
                 subject: grants.map(|grants| grants.subject.as_str()),
                 is_node: self.is_node,

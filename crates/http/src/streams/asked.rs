@@ -57,7 +57,12 @@ impl Asked {
         let (config, (family, topic, name)) = (streams.config.clone(), target(uri.path()));
         let caller = streams.tokens.admit(token.unwrap_or("")).await.inspect_err(|error| {
             let origin = Origin { subject: None, address: exchange.address, via: "http" };
-            audit::report(&config, origin, audited::act(&method, (&topic, &name), &parameters), Some(error));
+            audit::report(
+                &config,
+                origin,
+                audited::act(&method, family, (&topic, &name), &parameters),
+                Some(error),
+            );
         })?;
         exchange.trust();
 
@@ -124,7 +129,7 @@ impl Asked {
         if self.config.audit_log.is_none() || !is_by_admin && refusal.is_none() {
             return;
         }
-        let act = audited::act(&self.method, (&self.topic, &self.name), &self.parameters);
+        let act = audited::act(&self.method, self.family, (&self.topic, &self.name), &self.parameters);
         let is_of_note = refusal.is_some() || action == Action::Admin || act.purpose != Purpose::Change;
         if is_of_note && !self.is_reported.swap(true, Relaxed) {
             let origin =

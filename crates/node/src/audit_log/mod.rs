@@ -13,13 +13,15 @@ use std::time::{Duration, Instant};
 use std::{fmt, io};
 
 use parking_lot::{Condvar, Mutex};
-use runnel_shard::audit::{Auditor, Record, Trail};
+use runnel_proto::wire::Cluster;
+use runnel_shard::audit::{Act, Auditor, Purpose, Record, Trail};
+use serde_json::json;
 
 pub use queue::AuditCounts;
 use queue::Queue;
 use sink::Sink;
 
-use crate::link::Link;
+use crate::link::{Line, Link};
 
 /// How often the counts of repeated polls and of dropped lines are written, and the file is synced.
 const PERIOD: Duration = Duration::from_secs(10);
@@ -52,6 +54,14 @@ impl AuditLog {
         Trail::new(self.clone(), address, link.is_node)
     }
 
+    /// `runnel cluster init` comes as a node's call, which with TLS needs a node's certificate.
+    pub(crate) fn record_init(self: &Arc<Self>, from: &Line, cluster: &Cluster) {
+        let address = from.stream.peer_addr().ok().map(|address| address.ip().to_canonical());
+        let detail = json!({ "cluster": format!("{:016x}", cluster.id) });
+        let act = Act { detail, ..Act::new("init", Purpose::Change) };
+        Trail::new(self.clone(), address, from.session.is_some()).report(None, act, None);
+    }
+
     /// For the metrics.
     pub fn counts(&self) -> AuditCounts {
         self.queue.lock().counts()
@@ -72,6 +82,10 @@ impl AuditLog {
     fn write_lines(&self, mut sink: Sink) {
         let mut period_ends = Instant::now() + PERIOD;
         let mut is_short_of_room = false;
+        // A full disk or a loss of power has torn an earlier run's last line, which must not spoil the next.
+        if sink.is_within_line() == Some(true) {
+            write_until_taken(&mut sink, b"\n");
+        }
         loop {
             let mut queue = self.queue.lock();
             self.has_lines.wait_while_until(&mut queue, |queue| queue.counts().waiting == 0, period_ends);
@@ -100,8 +114,8 @@ impl AuditLog {
     }
 }
 
-fn write_until_taken(sink: &mut Sink, mut rest: &[u8]) {
-    let mut has_complained = false;
+fn write_until_taken(sink: &mut Sink, line: &[u8]) {
+    let (mut rest, mut has_complained) = (line, false);
     while !rest.is_empty() {
         match sink.write(rest) {
             Ok(count) => rest = &rest[count..],
@@ -112,6 +126,10 @@ fn write_until_taken(sink: &mut Sink, mut rest: &[u8]) {
                 }
                 std::thread::sleep(RETRY_PAUSE);
                 sink.follow_rotation();
+                // Whoever has made room has moved the file away or emptied it, with the line's beginning.
+                if sink.is_within_line() == Some(false) {
+                    rest = line;
+                }
             }
         }
     }

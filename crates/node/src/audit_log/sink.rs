@@ -3,7 +3,7 @@
 use std::fs::{self, File};
 use std::io::{self, Write};
 use std::os::fd::AsFd;
-use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
+use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
 /// Refusals are only counted while the file's disk has less free than this, or than a tenth of its size if that is less.
@@ -40,6 +40,16 @@ impl Sink {
             self.sync();
             *self = next;
         }
+    }
+
+    /// Whether the file ends with an unfinished line. That is unknown for a pipe and for standard output.
+    pub fn is_within_line(&self) -> Option<bool> {
+        let (path, mut last) = (self.path.as_ref()?, [b'\n']);
+        let length = self.file.metadata().ok().filter(|it| it.is_file())?.len();
+        if length > 0 {
+            File::open(path).ok()?.read_exact_at(&mut last, length - 1).ok()?;
+        }
+        Some(last != [b'\n'])
     }
 
     pub fn is_short_of_room(&self) -> bool {

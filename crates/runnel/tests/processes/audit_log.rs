@@ -1,10 +1,11 @@
 //! The audit log: what has a line by each way in, and what floods and a blocked sink do to it.
 
 use std::fs::{self, File};
-use std::io::Read;
+use std::io::{Read, Write};
 use std::net::SocketAddr;
 use std::os::unix::fs::OpenOptionsExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
+use std::process::Stdio;
 
 use futures_util::future::{join_all, try_join_all};
 use runnel_auth::{Action, Grant};
@@ -12,9 +13,11 @@ use runnel_bench::cluster::http_addresses;
 use runnel_client::{Code, NodeId};
 use runnel_proto::wire::{Hello, StatusRequest, event, request};
 use rustix::fs::OFlags;
+use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
 
 use crate::harness::guarded::{Guarded, SHARD, hello_with, on_prefix, talk};
+use crate::harness::isolation::isolated;
 use crate::harness::program::{run, runnel};
 use crate::harness::web::{Scrape, expect};
 use crate::harness::wire::send;
@@ -152,7 +155,12 @@ async fn streams_and_the_console_name_their_callers_once() {
     }
     let text = output(&guarded);
     let about_channels = parse(&text).into_iter().filter(|line| line["target"]["channel"].is_string());
-    assert_eq!(about_channels.count(), expected.len(), "{text}");
+    let (of_nodes, of_callers): (Vec<_>, Vec<_>) =
+        about_channels.partition(|it| it["node_certificate"] == true);
+    assert_eq!(of_callers.len(), expected.len(), "{text}");
+    assert!(
+        of_nodes.iter().all(|it| ["suspend", "resume", "delete"].contains(&it["call"].as_str().unwrap()))
+    );
     assert!(!text.contains(BODY) && !text.contains(&ops[ops.len() - 40..]));
 }
 
@@ -187,6 +195,13 @@ async fn a_caller_s_text_stays_text() {
     assert!(text.lines().all(|line| line.len() < 4_096));
 }
 
+fn named_pipe(folder: &Path) -> (PathBuf, File) {
+    let pipe = folder.join("pipe");
+    assert!(std::process::Command::new("mkfifo").arg(&pipe).status().unwrap().success());
+    let reader = File::options().read(true).custom_flags(OFlags::NONBLOCK.bits() as i32).open(&pipe).unwrap();
+    (pipe, reader)
+}
+
 fn lines_and_dropped(text: &str, wanted: Value, of: &str) -> (u64, u64) {
     let counts = matching(text, &json!({ "of": of }));
     (matching(text, &wanted).len() as u64, counts.iter().map(|line| line["dropped"].as_u64().unwrap()).sum())
@@ -196,10 +211,7 @@ fn lines_and_dropped(text: &str, wanted: Value, of: &str) -> (u64, u64) {
 async fn a_blocked_sink_stalls_nothing_and_floods_displace_no_change() {
     const CALLS: u64 = 10_000;
     let folder = tempfile::tempdir().unwrap();
-    let pipe = folder.path().join("pipe");
-    assert!(std::process::Command::new("mkfifo").arg(&pipe).status().unwrap().success());
-    let mut reader =
-        File::options().read(true).custom_flags(OFlags::NONBLOCK.bits() as i32).open(&pipe).unwrap();
+    let (pipe, mut reader) = named_pipe(folder.path());
     let (guarded, http) = with_http(1, &["--open-metrics", "--audit-log", pipe.to_str().unwrap()]);
     let ops = guarded.client(&guarded.token("ops", &everything())).await;
     let mallory = guarded.client(&guarded.token("mallory", &talk("own/"))).await;
@@ -255,4 +267,121 @@ async fn a_file_is_begun_again_when_it_is_moved_and_is_refused_in_the_data_folde
     {
         run(runnel("serve --data data --audit-log").arg(log).current_dir(&folder)).await.failed(1, why);
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_parameter_that_a_route_ignores_neither_hides_nor_renames_a_call() {
+    let (guarded, http) = with_http(1, &[]);
+    let stream = format!("/v1/stream/ada?access_token={}", guarded.token("ops", &everything()));
+    expect(201, http, &format!("PUT {stream}"), &[], "");
+    expect(200, http, &format!("GET {stream}&call=commit"), &[], "");
+    expect(204, http, &format!("DELETE {stream}&call=inspect"), &[], "");
+    for call in ["read", "delete"] {
+        only_line(&guarded, json!({ "subject": "ops", "call": call })).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_founding_has_a_line() {
+    let guarded = Guarded::start(3, &[]);
+    let id = guarded.cluster.client().await.describe().await.unwrap().id;
+    let line = only_line(&guarded, json!({ "call": "init", "node_certificate": true })).await;
+    assert!(line["detail"]["cluster"] == format!("{id:016x}") && line["address"].is_string(), "{line}");
+}
+
+/// The lines about a channel that a client with a node's certificate reads and deletes.
+async fn calls_under_the_console_s_name() -> Vec<Value> {
+    let guarded = Guarded::start(1, &[]);
+    let client = guarded.cluster.builder().name("console").build().unwrap();
+    client.send("ada", BODY).await.unwrap();
+    read_all(&client, "ada").await;
+    client.delete("ada", true).await.unwrap();
+    guarded.cluster.client().await.create_topic(topic("last")).await.unwrap();
+    only_line(&guarded, json!({ "target": { "topic": "last" } })).await;
+    let lines = matching(&output(&guarded), &json!({ "target": { "topic": "default", "channel": "ada" } }));
+    lines.iter().map(|line| line["call"].clone()).collect()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn no_name_hides_a_change() {
+    assert!(calls_under_the_console_s_name().await.contains(&json!("delete")));
+}
+
+/// This bug is open, and is among the known issues.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the read has no line")]
+async fn no_name_hides_a_read() {
+    assert!(calls_under_the_console_s_name().await.contains(&json!("read")), "the read has no line");
+}
+
+/// This bug is open, and is among the known issues.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "lines are lost uncounted")]
+async fn the_lines_that_wait_at_a_kill_are_counted() {
+    let folder = tempfile::tempdir().unwrap();
+    let (pipe, mut reader) = named_pipe(folder.path());
+    let mut guarded = Guarded::start(1, &["--audit-log", pipe.to_str().unwrap()]);
+    let (client, name) = (guarded.cluster.client().await, "x".repeat(200));
+    try_join_all((0..500).map(|_| client.inspect(name.as_str()))).await.unwrap();
+    guarded.cluster.kill(NodeId(1)).unwrap();
+    let mut bytes = Vec::new();
+    _ = reader.read_to_end(&mut bytes);
+    guarded.cluster.start_node(NodeId(1)).unwrap();
+    client.ready().await.unwrap();
+    guarded.cluster.stop(NodeId(1), PATIENCE).unwrap();
+    _ = reader.read_to_end(&mut bytes);
+    let text = String::from_utf8(bytes).unwrap();
+    let (written, dropped) = lines_and_dropped(&text, json!({ "call": "inspect" }), "reads");
+    assert_eq!(written + dropped, 500, "lines are lost uncounted");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_node_serves_and_stops_whether_its_output_is_unread_or_closed() {
+    let mut guarded = Guarded::start(1, &[]);
+    guarded.cluster.kill(NodeId(1)).unwrap();
+    for is_closed in [false, true] {
+        let mut command = guarded.cluster.command(NodeId(1));
+        let mut node = command.stdout(Stdio::piped()).stderr(Stdio::null()).spawn().unwrap();
+        node.stdout.take_if(|_| is_closed);
+        let (client, name) = (guarded.cluster.builder().build().unwrap(), "x".repeat(200));
+        let inspected = try_join_all((0..500).map(|_| client.inspect(name.as_str()))).await;
+        let sent = client.send("ada", BODY).await;
+        kill_process(Pid::from_child(&node), Signal::TERM).unwrap();
+        assert!(until_some("the node ends", async || node.try_wait().unwrap()).await.success());
+        assert!(inspected.is_ok() && sent.is_ok());
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_low_disk_takes_changes_alone_and_a_full_one_tears_no_line() {
+    isolated(async |namespaces| {
+        let folder = tempfile::tempdir().unwrap();
+        namespaces.mount_disk(folder.path(), 1 << 20);
+        let (file, filler) = (folder.path().join("audit.jsonl"), folder.path().join("filler"));
+        fs::write(&file, "{\"log\":\"au").unwrap();
+        fs::write(&filler, vec![1; 960 << 10]).unwrap();
+        let guarded = Guarded::start(1, &["--audit-log", file.to_str().unwrap()]);
+        let text = || fs::read_to_string(&file).unwrap_or_default();
+        let ops = guarded.client(&guarded.token("ops", &everything())).await;
+        let mallory = guarded.client(&guarded.token("mallory", &talk("own/"))).await;
+        assert_refused(mallory.inspect("other").await, Code::Forbidden);
+        ops.create_topic(topic("chat")).await.unwrap();
+        until("the change's line", async || text().contains("create_topic")).await;
+        assert!(text().starts_with("{\"log\":\"au\n") && !text().contains("mallory"), "{}", text());
+
+        let mut more = File::options().append(true).open(&filler).unwrap();
+        while more.write_all(&[1; 1 << 10]).is_ok() {}
+        let name = "x".repeat(200);
+        try_join_all((0..100).map(|_| ops.inspect(name.as_str()))).await.unwrap();
+        until("a failed write", async || output(&guarded).contains("can't write the audit log")).await;
+        let moved = folder.path().join("audit.1");
+        fs::rename(&file, &moved).unwrap();
+        more.set_len(0).unwrap();
+        until("the count", async || text().contains("\"of\":\"refusals\"")).await;
+        let both = fs::read_to_string(&moved).unwrap() + "\n" + &text();
+        let whole = both.lines().filter_map(|line| serde_json::from_str::<Value>(line).ok());
+        assert_eq!(whole.filter(|line| line["call"] == "inspect").count(), 100);
+        assert_eq!(lines_and_dropped(&text(), json!({ "verdict": "denied" }), "refusals"), (0, 1));
+    })
+    .await;
 }

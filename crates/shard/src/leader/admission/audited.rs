@@ -30,7 +30,7 @@ pub fn report(
     cx: &LeaderContext,
 ) {
     let Some(connection) = cx.local.clients.all.get(&from) else { return };
-    let Some(trail) = connection.shared.trail.get().filter(|it| !it.is_gateway()) else { return };
+    let Some(trail) = connection.shared.trail.get() else { return };
     let (name, purpose) = classify(call, kind, cx);
     let prefix = match kind {
         call::Kind::List(list) => Some(&list.prefix[..]),
