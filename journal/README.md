@@ -338,3 +338,4 @@ When you add an entry, add one line for it to the list where it belongs.
 - [3880](3880-nameless-messages-in-the-store.md) A nameless message has a hash that checks the index and is never a key, and counts at its size with the name.
 - [3881](3881-reclaiming-without-names.md) Nameless messages are judged by a scan, which is renewed when its doubt has cost as much, and by every pass of erasure.
 - [3882](3882-hashes-are-kept-when-written.md) A busy log keeps its sectors' hashes, so it recycles files that have left the page cache.
+- [3940](3940-the-feed-the-audit-log-and-replies-checked.md) A hidden feed lost events, a purge wrote none, a parameter hid a read from the audit log, and two ways gave a reply to the wrong interrupt.

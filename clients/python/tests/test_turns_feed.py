@@ -11,7 +11,7 @@ from typing import Any
 
 import pytest
 from cluster import PATIENCE, PROGRAM, Cluster, until
-from turns_kit import Gate, Spawn, statuses
+from turns_kit import Gate, Spawn, group_of, statuses
 
 import runnel
 from runnel.turns import Fail, FeedEvent, Turn, Turns
@@ -374,3 +374,109 @@ async def test_no_turn_is_answered_between_a_deletion_s_event_and_the_deletion(
     late = (await store.gets(2))[1]
     await until(lambda: is_consumed(client, topic))
     assert store.of_type("deleted")[-1]["seq"] >= late["seq"] and await turns.read("c") == []
+
+
+# The channel's name, and the tag of `Call.delete`.
+DELETE = rb"\x2a\x01c\x92\x01"
+
+
+async def test_a_message_that_gets_in_last_is_reported_beside_another_group(
+    client: runnel.Client, topic: str, turns: Turns, store: Store, gate: Gate
+) -> None:
+    await client.admin.set_topic(topic, add_groups=["archive"])
+    await turns.send("c", "?", id="early")
+    gate.before(DELETE, lambda: turns.send("c", "?", id="late"))
+    await gate.turns.delete("c")
+    await until(lambda: is_consumed(client, topic))
+    assert [it["id"] for it in store.of_type("ended")] == ["early", "late"]
+
+
+@pytest.mark.parametrize(
+    "life", ["same", pytest.param("next", marks=pytest.mark.xfail(strict=True, raises=AssertionError))]
+)
+async def test_a_deletion_that_comes_late_covers_the_turns_that_it_takes(
+    life: str, client: runnel.Client, topic: str, turns: Turns, store: Store, gate: Gate, spawn: Spawn
+) -> None:
+    async def is_committed() -> bool:
+        return (await group_of(client, topic)).unread == 0
+
+    async def answer_another() -> None:
+        if life == "next":
+            await turns.delete("c")
+        await turns.send("c", "?", id="late")
+        await store.gets(2)
+        await until(is_committed)
+
+    spawn(turns.serve(answer))
+    await turns.send("c", "?")
+    await store.gets(1)
+    gate.before(DELETE, answer_another)
+    await gate.turns.delete("c")
+    await until(lambda: is_consumed(client, topic))
+    [late] = [it for it in store.of_type("ended") if it["id"] == "late"]
+    is_covered = any(
+        it["life"] == late["life"] and it["seq"] >= late["seq"] for it in store.of_type("deleted")
+    )
+    assert is_covered == (await turns.read("c") == [])
+
+
+async def test_a_purge_reports_its_conversations_and_spares_the_feed(
+    cluster: Cluster, client: runnel.Client, topic: str, turns: Turns, spawn: Spawn
+) -> None:
+    async def has_usage() -> bool:
+        return bool((await turns.read("4096/c"))[0]["usage"])
+
+    await turns.subscribe("billing")
+    # The feed's channels are numbers, as many users' names are.
+    await client.send("4096", '{"key": "earlier", "type": "other"}', topic=f"{topic}.feed")
+    spawn(turns.serve(answer))
+    await turns.send("4096/c", "hang")
+    await until(has_usage)
+    assert await (await start(cluster, "channel", "purge", "4096")).wait() != 0
+    assert await (await start(cluster, "channel", "purge", "4096", "--force")).wait() == 0
+    spawn(turns.consume("billing", store := Store(), linger=0))
+    await until(lambda: is_consumed(client, topic))
+    assert {it["type"] for it in store.all} == {"other", "ended", "deleted"}
+    assert [(it["status"], it["usage"]) for it in store.of_type("ended")] == [("stopped", {"tokens": 5})]
+    assert await turns.read("4096/c") == []
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the broker knows nothing of the feed")
+async def test_a_plain_delete_is_reported(
+    client: runnel.Client, topic: str, turns: Turns, store: Store
+) -> None:
+    await turns.send("c", "?")
+    await client.delete("c", topic=topic, force=True)
+    await until(lambda: is_consumed(client, topic))
+    assert store.of_type("ended") and store.of_type("deleted")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its turns can't be read")
+async def test_the_deletion_of_a_conversation_without_its_start_reports_its_turns(
+    client: runnel.Client, topic: str, turns: Turns, store: Store
+) -> None:
+    async def is_trimmed() -> bool:
+        return not (await client.read("c", topic=topic)).messages
+
+    await turns.send("c", "?")
+    hold = await client.attach("c", topic=topic)
+    await hold.commit((await client.follow("c", topic=topic)).messages[-1])
+    await client.admin.set_topic(topic, history=0.2, holds_turns=False)
+    await until(is_trimmed)
+    await client.send("c", '{"type": "message", "id": "posted", "content": "?"}', topic=topic)
+    await turns.delete("c")
+    await until(lambda: is_consumed(client, topic))
+    assert store.of_type("ended")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a report comes before the commit")
+async def test_a_feed_that_refuses_events_delays_no_turn(
+    client: runnel.Client, topic: str, turns: Turns, spawn: Spawn, caplog: pytest.LogCaptureFixture
+) -> None:
+    await turns.subscribe("billing")
+    await client.admin.set_topic(f"{topic}.feed", max_message_bytes=10)
+    await turns.send("c", "?")
+    await turns.send("c", "?")
+    spawn(turns.serve(answer))
+    await until(lambda: caplog.text.count("takes no event") > 2)
+    assert await statuses(turns) == ["completed", "completed"]

@@ -20,6 +20,7 @@ from typing import Any
 
 import pytest
 from cluster import PATIENCE, PROGRAM, found_cluster, free_ports, until
+from turns_kit import background
 
 import runnel
 from runnel.turns import Busy, Fail, FeedEvent, NotWaiting, Postpone, Turn, Turns
@@ -348,3 +349,39 @@ async def test_the_feed_agrees_with_what_users_saw(seed: int, node: Node, clean_
     assert all(ended[id]["key"] == undone[id]["key"] for id in ended.keys() & undone.keys())
     assert len({it["key"] for it in [*ended.values(), *undone.values()]}) == len(ended.keys() | undone.keys())
     print(len(ended), "turns,", len(world.ledger.events), "events,", round(time.monotonic() - began), "s")
+
+
+async def test_a_token_without_a_grant_on_the_feed_loses_no_event(node: Node, clean_loop: None) -> None:
+    """Each token has what the feed's page names, but for the first server's."""
+
+    def client(flags: str) -> runnel.Client:
+        return runnel.Client(token=command("token", "create", *flags.split()), timeout=PATIENCE)
+
+    async def is_answered() -> bool:
+        return (await turns.read("c"))[0]["status"] == "completed"
+
+    events: list[FeedEvent] = []
+    topics = "--topic turns --topic turns.output"
+    async with (
+        client("ops --admin --topic *") as ops,
+        client("owner --admin --topic turns.feed") as owner,
+        client(f"old --admin {topics}") as old,
+        client(f"new --send --consume {topics} --topic turns.feed") as new,
+        client("sink --consume --topic turns.feed") as sink,
+        background() as spawn,
+    ):
+        turns = await Turns.open(ops)
+        await turns.subscribe("billing")
+        await Turns(owner, "turns").subscribe("search")
+        for each in (old, new, sink):
+            await each.admin.describe()
+        serving = spawn(Turns(old, "turns").serve(answer))
+        await turns.send("c", {"plan": "answer", "tokens": 1, "seconds": 0})
+        await until(is_answered)
+        with pytest.raises(runnel.Refused, match="takes no event"):
+            await Turns(old, "turns").delete("c")
+        serving.cancel()
+        spawn(Turns(new, "turns").serve(answer))
+        spawn((await Turns.open(sink)).consume("search", events.extend, linger=0))
+        await until(lambda: events)
+    assert events[0]["type"] == "ended"

@@ -40,10 +40,12 @@ impl Cluster {
             && (self.hides_topics, &self.topics) != (other.hides_topics, &other.topics)
     }
 
-    /// In the order of their ids, or `None` for all. Whoever uses a topic of turns must know that of its answers.
+    /// In the order of their ids, or `None` for all. Whoever uses a topic of turns must know that of its answers, and
+    /// its feed: a server that took a hidden feed for none would commit turns unreported.
     fn topics_of(&self, grants: &Grants) -> Option<Vec<Topic>> {
         grants.hides_topics().then(|| {
-            let names = grants.all.iter().flat_map(|it| [it.topic.clone(), format!("{}.output", it.topic)]);
+            let names =
+                grants.all.iter().flat_map(|it| ["", ".output", ".feed"].map(|end| it.topic.clone() + end));
             let found = names.filter_map(|name| self.topic(name.as_bytes()));
             BTreeMap::from_iter(found.map(|topic| (topic.id, topic))).into_values().cloned().collect()
         })

@@ -120,7 +120,13 @@ impl Topic {
                 let (idle, history, max_attempts) = (Some(idle), Some(NEVER), Some(max_attempts));
                 let topic =
                     TopicChange { idle, history, max_attempts, holds_turns: Some(true), ..change_of(name) };
-                unless(&[Code::TopicExists], io.call(Operation::CreateTopic(topic)).await)?;
+                let created = io.call(Operation::CreateTopic(topic)).await;
+                // A sink's token may name the feed alone, and is then not told of the conversations' topics.
+                let is_sink = cluster.hides_topics && crate::feed::find(&self, &cluster).is_some();
+                if is_sink && created.as_ref().is_err_and(|it| it.code() == Code::Forbidden) {
+                    return crate::feed::check(&self, &cluster);
+                }
+                unless(&[Code::TopicExists], created)?;
                 has_created = true;
             }
         }

@@ -5,8 +5,8 @@ use futures_util::future::join_all;
 use runnel_client::{Channel, ChannelInfo, Client, Code, Error, Failure};
 use serde_json::json;
 
-use super::connection::Connection;
-use super::turns::outputs_topic;
+use super::connection::{Connection, Named};
+use super::turns::{delete_reporting, is_feed, outputs_topic};
 use crate::exit;
 use crate::output::{note, printable};
 
@@ -51,10 +51,17 @@ pub async fn purge(client: &Client, args: Args, connection: &Connection) -> Resu
         return Err(Failure::Refused(Error::new(Code::UnknownTopic, message)).into());
     }
     let outputs = Vec::from_iter(args.topics.iter().filter_map(|topic| outputs_topic(&cluster, topic)));
-    let is_chosen =
-        |name: &&String| args.topics.is_empty() || args.topics.contains(name) || outputs.contains(name);
+    // A feed's channels are numbers, which have nothing to do with a user of that name.
+    let is_chosen = |name: &&String| {
+        args.topics.is_empty() && !is_feed(&cluster, name)
+            || args.topics.contains(name)
+            || outputs.contains(name)
+    };
+    let mut chosen = Vec::from_iter(cluster.topics.iter().map(|topic| &topic.name).filter(is_chosen));
+    // The event of a turn that is cut short takes its usage from the output.
+    chosen.sort_by_key(|name| cluster.is_named_for_outputs(name));
     let mut counts = Counts::default();
-    for topic in cluster.topics.iter().map(|topic| &topic.name).filter(is_chosen) {
+    for topic in chosen {
         match purge_topic(client, topic, &args, connection, &mut counts).await {
             Err(error) if counts.deleted > 0 && !args.dry_run => {
                 let done = format!("{} channels are deleted, but not all in topic {topic}", counts.deleted);
@@ -77,11 +84,19 @@ async fn purge_topic(
     connection: &Connection,
     counts: &mut Counts,
 ) -> Result<()> {
+    let has_feed = is_feed(&*client.ready().await?, &format!("{topic}.feed"));
+    let reports = async |info: &ChannelInfo| match str::from_utf8(&info.name) {
+        Ok(name) if has_feed => {
+            delete_reporting(client, &Named { channel: name.into(), topic: topic.into() }, args.force).await
+        }
+        _ => Ok(false),
+    };
     let delete = async |info: &ChannelInfo| {
         let channel = Channel::new(info.name.clone()).in_topic(topic.to_owned());
         match args.dry_run {
             true if args.force || info.groups.iter().all(|group| group.unread == 0) => Ok(()),
             true => Err(Failure::Refused(Code::Unread.into())),
+            false if connection.patiently(async || reports(info).await).await? => Ok(()),
             false => connection.patiently(async || client.delete(&channel, args.force).await).await,
         }
     };

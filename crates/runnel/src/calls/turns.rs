@@ -56,7 +56,7 @@ pub async fn delete_with_outputs(
 }
 
 /// Deletes a conversation whose topic has a feed, and reports that and its turns. Says whether it was such a one.
-pub async fn delete_reporting(client: &Client, named: &Named, force: bool) -> Result<bool> {
+pub async fn delete_reporting(client: &Client, named: &Named, force: bool) -> Result<bool, Failure> {
     if outputs_topic(&*client.ready().await?, &named.topic).is_none() {
         return Ok(false);
     }
@@ -85,6 +85,12 @@ pub async fn compact_indexes(connection: &Connection) -> Result<(Vec<String>, u6
     };
     connection.with_client(compact).await?;
     Ok((shortfalls, gone_before))
+}
+
+/// Whether a topic has the events of another's turns.
+pub fn is_feed(cluster: &Cluster, topic: &str) -> bool {
+    let holds_turns = |name: &str| cluster.topic(name.as_bytes()).map(|topic| topic.holds_turns);
+    topic.strip_suffix(".feed").and_then(holds_turns) == Some(true) && holds_turns(topic) == Some(false)
 }
 
 /// The topic that has the answers of this one's conversations, if it holds turns.

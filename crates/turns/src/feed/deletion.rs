@@ -3,20 +3,21 @@
 //! 1. It takes a lease, which displaces the worker. Nobody else commits from then on.
 //! 2. It records an `end` for each unfinished turn, so the records decide how a turn has ended, here as everywhere.
 //! 3. It reports the turns and the deletion, since nobody could do that after a crash that followed the deletion.
-//! 4. It commits, and deletes without `force`. The broker refuses that if a record has come since, and it begins again.
+//! 4. It commits for every group, and deletes without `force`. The broker refuses that if a record has come since, and it
+//!    begins again.
 
 use std::time::Duration;
 
-use runnel_client_core::{Failure, HoldOperation, LeaseOperation, Operation, Outcome, Reply};
+use runnel_client_core::{Channel, Failure, HoldOperation, LeaseOperation, Operation, Outcome, Reply};
 use runnel_proto::name::DEFAULT;
 use runnel_proto::wire::append::Mode;
-use runnel_proto::wire::{Append, Effects};
+use runnel_proto::wire::{Append, Effects, Held};
 use runnel_proto::{Code, Position, Token};
 
 use super::Feed;
 use crate::conversation::{Conversation, Want};
 use crate::gaps::Since;
-use crate::io::{outgoing, refused, unless};
+use crate::io::{Io, outgoing, refused, unless};
 use crate::server::draft::Ending;
 use crate::server::outputs;
 use crate::topic::{Topic, check_conversation};
@@ -29,6 +30,8 @@ const RACES: &[Code] =
     &[Code::Unread, Code::WrongPosition, Code::Displaced, Code::HoldLost, Code::NoSuchChannel, Code::NotHeld];
 /// A deletion is refused once other records have got in first this often.
 const MAX_ROUNDS: u32 = 100;
+/// Beyond any record, and exact in JavaScript.
+const WHOLE_LIFE: u64 = (1 << 53) - 1;
 const ENDS_AT_ONCE: usize = 1_000;
 
 /// Says whether it has deleted the channel. It leaves that to the caller if there is no feed, or no such conversation.
@@ -64,11 +67,8 @@ impl Feed {
 
     async fn delete_under_lease(&self, name: &str, force: bool) -> Outcome<()> {
         let (io, channel) = (&self.topic.io, self.topic.channel(name));
-        let Reply::Leased(held) = io.call(Operation::Lease(channel.clone(), LEASE)).await? else {
-            return Err(Failure::unfitting_answer());
-        };
-        let leased = |operation| Operation::Leased(channel.clone(), Token(held.token), operation);
-        let deletion = async {
+        let (began, mut reported) = (io.now(), None);
+        let deletion = async |held: Held| {
             let info = io.inspect(channel.clone()).await?;
             let mut last = info.last.ok_or(Failure::Refused(Code::NoSuchChannel.into()))?;
             if held.committed != Some(last) {
@@ -76,20 +76,30 @@ impl Feed {
                 last = self.end_and_report(name).await?.unwrap_or(last);
             }
             self.report_removal("deleted", name, last).await?;
+            reported = Some(last);
             // It is refused if the lease has ended while the feed was slow.
-            io.call(leased(LeaseOperation::Hold(HoldOperation::Commit(last)))).await?;
-            // Another group's backlog would refuse the deletion for good, so an inspect stands in for the condition.
-            let force = force && info.groups.iter().any(|group| group.name != DEFAULT);
-            if force && io.inspect(channel.clone()).await?.last != Some(last) {
-                return Err(Failure::Refused(Code::Unread.into()));
+            commit(io, &channel, &held, last).await?;
+            for group in info.groups.into_iter().filter(|group| force && group.name != DEFAULT) {
+                let channel = channel.clone().for_group(group.name);
+                with_lease(io, &channel, async |held| commit(io, &channel, &held, last).await).await?;
             }
-            io.call(Operation::Delete { channel: channel.clone(), force }).await.map(drop)
+            io.call(Operation::Delete { channel: channel.clone(), force: false }).await.map(drop)
         };
-        let outcome = deletion.await;
-        // A deletion ends no lease, and this one would keep workers away. So the detach may outlast the deadline.
-        let detached = io.ending_by(io.now() + io.timeout).call(leased(LeaseOperation::Detach));
-        io.within(io.deadline().saturating_duration_since(io.now()), detached).await;
+        let outcome = with_lease(io, &channel, deletion).await;
+        if let Some(last) = reported.filter(|_| io.now() - began >= LEASE / 2) {
+            self.report_if_gone(name, last.life).await.map_err(|it| Failure::Unknown(it.error().clone()))?;
+        }
         outcome
+    }
+
+    /// A deletion that has outlasted its lease may have taken turns that were answered after its event.
+    async fn report_if_gone(&self, name: &str, life: u64) -> Outcome<()> {
+        let io = self.topic.io.ending_by(self.topic.io.now() + self.topic.io.timeout);
+        if io.inspect(self.topic.channel(name)).await?.last.is_some_and(|last| last.life == life) {
+            return Ok(());
+        }
+        let feed = Feed { topic: Topic { io, ..self.topic.clone() } };
+        feed.report_removal("deleted", name, Position::new(life, WHOLE_LIFE)).await
     }
 
     /// Gives the last position, or nothing if the conversation cannot be read. Deleting it is the only remedy then.
@@ -107,6 +117,23 @@ impl Feed {
         self.report(&conversation, conversation.committed(), 0).await?;
         Ok(Some(conversation.transcript.position))
     }
+}
+
+async fn with_lease(io: &Io, channel: &Channel, work: impl AsyncFnOnce(Held) -> Outcome<()>) -> Outcome<()> {
+    let Reply::Leased(held) = io.call(Operation::Lease(channel.clone(), LEASE)).await? else {
+        return Err(Failure::unfitting_answer());
+    };
+    let detach = Operation::Leased(channel.clone(), Token(held.token), LeaseOperation::Detach);
+    let outcome = work(*held).await;
+    // A deletion ends no lease, and this one would keep workers away. So the detach may outlast the deadline.
+    let detached = io.ending_by(io.now() + io.timeout).call(detach);
+    io.within(io.deadline().saturating_duration_since(io.now()), detached).await;
+    outcome
+}
+
+async fn commit(io: &Io, channel: &Channel, held: &Held, last: Position) -> Outcome<()> {
+    let commit = LeaseOperation::Hold(HoldOperation::Commit(last));
+    io.call(Operation::Leased(channel.clone(), Token(held.token), commit)).await.map(drop)
 }
 
 /// Ends the oldest unfinished turns as stopped, with the usage that they have, and reads on.

@@ -37,7 +37,7 @@ fn name_of(topic: &Topic) -> String {
 }
 
 /// The feed's own topic, if the feed is on.
-fn find<'a>(topic: &Topic, cluster: &'a Cluster) -> Option<&'a wire::Topic> {
+pub fn find<'a>(topic: &Topic, cluster: &'a Cluster) -> Option<&'a wire::Topic> {
     cluster.topic(name_of(topic).as_bytes()).filter(|feed| !feed.holds_turns && !feed.groups.is_empty())
 }
 
@@ -61,7 +61,8 @@ pub async fn subscribe(topic: Topic, group: String) -> Outcome<()> {
     let (io, name) = (&topic.io, name_of(&topic));
     let cluster = io.cluster(Operation::Describe).await?;
     let holds_turns = |name: &str| cluster.topic(name.as_bytes()).is_some_and(|it| it.holds_turns);
-    if !holds_turns(&topic.name) {
+    let may_be_hidden = cluster.hides_topics && cluster.topic(topic.name.as_bytes()).is_none();
+    if !holds_turns(&topic.name) && !may_be_hidden {
         let why = format!("no server has opened the topic {} for turns yet", topic.name);
         return Err(refused(Code::BadRequest, why));
     }
