@@ -108,6 +108,7 @@ When you add an entry, add one line for it to the list where it belongs.
 - [1471](1471-a-rebuild-in-the-logs-order.md) A sender reads its log once for all of its transfers.
 - [1660](1660-what-a-stream-costs-the-index.md) A stream's locations are stored together, and checkpoints tell reclaiming what has been read.
 - [1661](1661-merges-in-turn.md) Nodes take turns at merging, and the index's pieces are no longer synced.
+- [3860](3860-one-budget-for-background-work.md) Background work shares one budget, which shrinks while messages wait, and guarantees each task a share.
 - [1662](1662-filler-or-receipts.md) A busy log in a new file takes receipts instead of filler.
 - [1663](1663-a-rebuild-in-waves.md) A large rebuild goes in waves, so that an interruption loses only one.
 - [1664](1664-the-restart-of-a-busy-node.md) A start no longer waits for spares to be removed, and reads four segments at once.

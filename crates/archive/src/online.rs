@@ -34,10 +34,6 @@ const RETRY_GAP: Duration = Duration::from_millis(500);
 pub const MAX_CUTS: usize = 10;
 /// The most shards that are copied at once, from all nodes together.
 const MAX_STREAMS: usize = 32;
-/// A node whose reader has to wait for a core has none to spare, and live messages wait too. So after each page a stream
-/// rests so many times as long as that wait.
-const REST_FACTOR: u32 = 24;
-const LONGEST_REST: Duration = Duration::from_millis(300);
 /// How long a node has for one page.
 const PAGE_TIME: Duration = Duration::from_secs(15);
 /// How long a shard's copy waits for damaged messages while none is repaired, and how often it asks.
@@ -255,9 +251,7 @@ impl ShardSource for RemoteShard<'_> {
                 self.lost("has been given up, because of a restart, a move, damage or a nearly full disk")
             );
         }
-        let page = Page::decode(page).map_err(|_| self.lost("has sent a malformed page"))?;
-        sleep((REST_FACTOR * Duration::from_micros(page.core_wait_micros)).min(LONGEST_REST));
-        Ok(page)
+        Page::decode(page).map_err(|_| self.lost("has sent a malformed page"))
     }
 
     fn recover(&mut self, message: MessageRange, mut why: Stop) -> Result<Option<Messages>, Error> {

@@ -75,6 +75,7 @@ const COUNTERS: &[(&str, &str)] = &[
         "bucket_checks",
         "Times that the node has checked in the bucket whether another copy of its folder has run.",
     ),
+    ("background_rest_millis", "Time for which background threads have rested, to let messages go first."),
     ("worker_pauses", "Times that several workers were paused for a control step."),
 ];
 

@@ -22,8 +22,6 @@ pub struct BackupRead {
     pub space: SpaceId,
     /// An encoded [`Query`]. It comes from the network, and is decoded on the disk's thread.
     pub query: Bytes,
-    /// Whether the node has so many live messages that the read could delay some.
-    pub is_node_busy: bool,
 }
 
 /// One question. It is answered by a [`Page`].
@@ -86,9 +84,7 @@ pub struct Page {
     /// Why the message after those is not given.
     #[prost(enumeration = "Stop", tag = "5")]
     pub stop: i32,
-    /// For how many microseconds the thread that read the page had to wait for a core. 0 unless the node is busy.
-    #[prost(uint64, tag = "6")]
-    pub core_wait_micros: u64,
+    // Earlier builds have used the tag 6.
 }
 
 /// Why a page of messages ends.

@@ -8,6 +8,7 @@
 
 pub mod append;
 pub mod backup;
+pub mod budget;
 pub mod channel;
 pub mod codec;
 pub mod cold;

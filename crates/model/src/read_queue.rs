@@ -34,6 +34,11 @@ impl Place {
     pub fn of(owner: u64) -> Place {
         Place { owner: (owner, false), ..Place::default() }
     }
+
+    /// Whether a client's job is for a page, and not for a hold or a tail.
+    pub fn is_page(self) -> bool {
+        self.owner.1
+    }
 }
 
 /// What a driver needs to know of a read for a client. Copies are cancelled together.

@@ -277,9 +277,9 @@ pub enum ErasurePace {
     /// No pass is to begin.
     #[default]
     NotYet,
-    /// With rests between the steps.
+    /// Within the budget for background work.
     Gentle,
-    /// Without rests.
+    /// Whatever that costs messages.
     Full,
 }
 

@@ -24,7 +24,7 @@ use runnel_store::{Folder, LogBuffer, Opened, Options, Store};
 
 use crate::acceptor::{Acceptor, Admitted};
 use crate::bucket_mark::BucketMark;
-use crate::disk::Disk;
+use crate::disk::{Disk, give_way};
 use crate::kept_damage::{DamageWatch, Work};
 use crate::membership::Membership;
 use crate::network::{Dialled, Network, Poller};
@@ -135,10 +135,9 @@ pub fn run(
 ) -> Result<(), Error> {
     let clock = StepClock::start();
     let node = membership.node;
-    let core_wait = || crate::scheduling::Scheduling::of_this_thread().map_or(Duration::ZERO, |it| it.waited);
     let damage = damage_watch.damage.clone();
     let avoids_old_tables = damage.avoids(Work::Merging);
-    let options = Options { clock: process_age, core_wait, avoids_old_tables, ..Options::default() };
+    let options = Options { clock: process_age, give_way, avoids_old_tables, ..Options::default() };
     let Opened { store, buffer, writer, recovered } = folder.open(options)?;
     let mut limits = runnel_model::config::Config::default();
     limits.cache_bytes = config.cache_bytes.unwrap_or(limits.cache_bytes);
@@ -340,6 +339,7 @@ impl Engine<'_, '_> {
             }
         }
         disk.wake(broker.is_busy());
+        disk.background.follow_node(broker.worker_count(), broker.is_checkpoint_awaited());
         if self.stop.load(Ordering::Relaxed) && self.continue_stop(broker) {
             network.write_staged(broker);
             return Ok(None);
@@ -353,7 +353,7 @@ impl Engine<'_, '_> {
             self.pauses += 1;
             self.time_paused += ended - began;
         } else {
-            paused.workers.at(0).count_step(ended - began, &self.pace);
+            paused.workers.at(0).count_step(ended - began, &self.pace, &paused.shared.disk);
         }
         Ok(Some(self.alarm_after_control_step(paused, ended)))
     }
@@ -439,10 +439,11 @@ impl Engine<'_, '_> {
             return Err(runnel_store::Error::Unreadable(entry).into());
         }
         let workers = [("workers", broker.worker_count() as u64), ("worker_pauses", self.pauses)];
+        let rests = [("background_rest_millis", disk.background.rested().as_millis() as u64)];
         let checks =
             [(runnel_archive::MARK_CHECKS, self.bucket_mark.follow(broker.cluster(), broker.cold_bytes()))];
         broker.set_driver_counters(
-            [&self.store.counters()[..], &network.counters(), &workers, &checks].concat(),
+            [&self.store.counters()[..], &network.counters(), &workers, &rests, &checks].concat(),
         );
         if network.is_among_strangers() {
             return Err(match broker.cluster().last_node {

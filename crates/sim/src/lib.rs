@@ -44,7 +44,8 @@ pub use run::{
     AIMED_DAMAGE, CHANGING, COLD, CROWDED, CROWDED_STORMS, Campaign, DAMAGED_AGAIN, DAMAGING, DRIFTING,
     EFFECTS, ERASING, Failure, GRAY, LAST_COPIES, LASTING, LEAPING, LEAPS_AND_RESTARTS, LOW_LIMITS,
     MANY_BAD_DISKS, MORE_LASTING, ONE_WORKER, OVERLAPPING, POOLED, RESTORING, SECOND_FAULTS, SLOW_LINKS,
-    SPLITTING, STREAMING, Transcript, UNREACHABLE, UPGRADING, simulate, simulate_all, simulate_lasting,
+    SPLITTING, STRAINED, STREAMING, Transcript, UNREACHABLE, UPGRADING, simulate, simulate_all,
+    simulate_lasting,
 };
 pub use service::ServiceWatch;
 pub use setup::Setup;

@@ -84,10 +84,7 @@ pub fn read(parts: &Arc<Parts>, read: BackupRead) -> Result<Option<Bytes>, Fault
     let reader = view.and_then(|view| SpaceReader::new(parts.clone(), view, read.space));
     match (reader, Query::decode(read.query)) {
         (Some(reader), Ok(Query { wanted: Some(wanted) })) if is_within_limits(&wanted) => {
-            let (waited_before, page) = ((parts.options.core_wait)(), reader.page(&wanted)?);
-            let waited = (parts.options.core_wait)().saturating_sub(waited_before);
-            let core_wait_micros = if read.is_node_busy { waited.as_micros() as u64 } else { 0 };
-            Ok(Some(Page { core_wait_micros, ..page }.encode_to_vec().into()))
+            Ok(Some(reader.page(&wanted)?.encode_to_vec().into()))
         }
         _ => Ok(None),
     }
@@ -127,6 +124,7 @@ impl SpaceReader {
 
     /// Answers a query.
     pub fn read(&self, wanted: &Wanted) -> Result<Page, Error> {
+        (self.parts.options.give_way)();
         self.page(wanted).map_err(to_error)
     }
 

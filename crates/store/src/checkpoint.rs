@@ -38,6 +38,7 @@ pub fn store(parts: &Parts, checkpoint: Checkpoint) -> Result<(), Error> {
     changes.sort_unstable_by_key(|changes| changes.space);
     let forks = Vec::from_iter(changes.iter().filter_map(|it| Some((it.space, it.fork?))));
     let unread = Vec::from_iter(changes.iter().map(|own| {
+        (parts.options.give_way)();
         let offspring = changes.iter().filter(|it| it.fork.is_some_and(|fork| fork.parent == own.space));
         let offspring = Vec::from_iter(offspring.take(forks.len()).map(|it| &it.summary));
         (own.space, Arc::new(add(own, &offspring, &earlier, &mut writes)))

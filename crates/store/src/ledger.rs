@@ -16,6 +16,9 @@ use crate::index::{Index, Reach, Snapshot, Verdict, Write};
 use crate::keys::{IndexKey, Writes};
 use crate::reserve::is_out_of_room;
 
+/// A merge or an ingestion [gives way](crate::Options::give_way) after so many bytes of entries.
+const PIECE_BYTES: usize = 16 << 10;
+
 /// The index at one moment. It keeps that moment's files, so it should not be held for nothing.
 #[derive(Clone)]
 pub struct View {
@@ -28,6 +31,7 @@ pub struct Ledger {
     index: Box<dyn Index>,
     disk: Arc<dyn Disk>,
     counters: Arc<Counters>,
+    give_way: fn(),
     view: RwLock<View>,
     /// Held from before the index changes until the view shows it.
     committing: Mutex<()>,
@@ -36,9 +40,15 @@ pub struct Ledger {
 }
 
 impl Ledger {
-    pub fn new(index: Box<dyn Index>, disk: Arc<dyn Disk>, view: View, counters: Arc<Counters>) -> Ledger {
+    pub fn new(
+        index: Box<dyn Index>,
+        disk: Arc<dyn Disk>,
+        view: View,
+        counters: Arc<Counters>,
+        give_way: fn(),
+    ) -> Ledger {
         let (committing, compacting) = Default::default();
-        Ledger { index, disk, counters, view: RwLock::new(view), committing, compacting }
+        Ledger { index, disk, counters, give_way, view: RwLock::new(view), committing, compacting }
     }
 
     pub fn view(&self) -> View {
@@ -75,8 +85,24 @@ impl Ledger {
         let mut catalog = Catalog { version: earlier.version + 1, ..Catalog::clone(&earlier) };
         change(&mut catalog);
         catalog.write_changes(&earlier, writes);
-        self.index.ingest(&mut writes.sorted().inspect(|&write| self.count(write)))?;
+        let mut pass = self.in_pieces();
+        self.index.ingest(&mut writes.sorted().inspect(|&(key, value)| {
+            self.count((key, value));
+            pass(key, value.unwrap_or_default());
+        }))?;
         self.publish(Arc::new(catalog))
+    }
+
+    /// Gives a function to call with each entry, which gives way after each piece.
+    fn in_pieces(&self) -> impl FnMut(&[u8], &[u8]) + use<> {
+        let (give_way, mut bytes) = (self.give_way, 0);
+        move |key, value| {
+            bytes += key.len() + value.len();
+            if bytes >= PIECE_BYTES {
+                bytes = 0;
+                give_way();
+            }
+        }
     }
 
     fn publish(&self, catalog: Arc<Catalog>) -> Result<(), Error> {
@@ -89,13 +115,14 @@ impl Ledger {
     /// Merges part or all of the index, dropping garbage. Says whether it did anything.
     pub fn compact(self: &Arc<Self>, reach: Reach) -> Result<bool, Error> {
         let _compacting = self.compacting.lock();
-        let (ledger, mut catalog) = (self.clone(), None);
+        let (ledger, mut catalog, mut pass) = (self.clone(), None, self.in_pieces());
         let filter = move |key: &[u8], value: &[u8]| {
             // The inputs are chosen by now, and may include a commit that the view has yet to show.
             let catalog: &Arc<Catalog> = catalog.get_or_insert_with(|| {
                 let _committing = ledger.committing.lock();
                 ledger.view().catalog
             });
+            pass(key, value);
             let verdict = catalog.verdict(key, value);
             if verdict != Verdict::Keep {
                 ledger.counters.index_entries_dropped.add(1);
@@ -226,7 +253,7 @@ mod tests {
         let index = FullOnce(Lsm::open(folder.path(), 1 << 20).unwrap(), false.into());
         let view = View { catalog: Arc::default(), index: index.snapshot().unwrap() };
         let disk = Arc::new(Reclaiming::default());
-        let ledger = Arc::new(Ledger::new(Box::new(index), disk.clone(), view, Arc::default()));
+        let ledger = Arc::new(Ledger::new(Box::new(index), disk.clone(), view, Arc::default(), || {}));
         disk.0.set(Arc::downgrade(&ledger)).unwrap();
 
         let add_segment = |catalog: &mut Catalog| {

@@ -43,6 +43,7 @@ mod store;
 mod summaries;
 mod transfer;
 mod unread;
+mod urgency;
 
 pub use backup::SpaceReader;
 pub use disk::{Disk, File, files_to_keep_open};

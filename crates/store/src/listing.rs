@@ -39,6 +39,7 @@ impl Listing {
         parts: &Parts,
         mut visit: impl FnMut(Label, Item, Listed) -> Result<(), E>,
     ) -> Result<Location, E> {
+        (parts.options.give_way)();
         if self.read == 0 {
             self.items.sort_by_key(|(item, _)| item.location.address);
         }

@@ -12,8 +12,9 @@ pub struct Options {
     /// A monotonic clock, by which a chunk ends and a read pauses once it has taken long. The default stands still, so that a
     /// simulation repeats.
     pub clock: fn() -> Duration,
-    /// For how long the calling thread has waited for a core, in all. A backup slows down by that.
-    pub core_wait: fn() -> Duration,
+    /// Called between the pieces of long background work. It may block, to keep that work within the node's
+    /// [budget](runnel_model::budget). No job that only reads calls it, or needs a lock that its caller holds.
+    pub give_way: fn(),
     /// The most memory for the index's cached blocks, its Bloom filters included.
     pub index_cache_bytes: u64,
     /// The disk is nearly full when less than this is free, beside what a compaction may need.
@@ -35,7 +36,7 @@ impl Default for Options {
             segment_bytes: 32 << 20,
             chunk_bytes: 1 << 20,
             clock: Duration::default,
-            core_wait: Duration::default,
+            give_way: || {},
             index_cache_bytes: 64 << 20,
             min_free_bytes: 256 << 20,
             avoids_old_tables: false,

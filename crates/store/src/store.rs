@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use parking_lot::Mutex;
+use runnel_model::budget::{Task, Urgency};
 use runnel_model::ids::SpaceId;
 use runnel_model::storage::{
     Copies, Done, ErasurePace, Job, Missing, Recovered, Remainder, Repaired, Room, RoomWanted,
@@ -26,6 +27,7 @@ use crate::scrub::{Scrubber, Survey};
 use crate::segments::{SegmentId, Segments};
 use crate::spares::Spares;
 use crate::transfer::{Exports, Imports};
+use crate::urgency::{Demands, urgency};
 use crate::{checkpoint, read, repair};
 
 /// A store that has been recovered, in the three parts that go to different threads.
@@ -91,7 +93,8 @@ impl Store {
         counters.torn_tails.add(replay.torn.into());
         let view = View { catalog: Arc::new(catalog), index: snapshot };
         let disk: Arc<dyn Disk> = Arc::new(disk);
-        let ledger = Arc::new(Ledger::new(Box::new(index), disk.clone(), view, counters.clone()));
+        let ledger =
+            Arc::new(Ledger::new(Box::new(index), disk.clone(), view, counters.clone(), options.give_way));
         if is_new {
             ledger.commit(Writes::default(), |_| {})?;
         }
@@ -295,9 +298,18 @@ impl Store {
         Ok(has_work)
     }
 
-    /// How fast the last checkpoint wants [`Store::erase`] to be called.
-    pub fn erasure_pace(&self) -> ErasurePace {
+    fn erasure_pace(&self) -> ErasurePace {
         *self.erasure_pace.lock()
+    }
+
+    /// How near a task is to being late, as far as the store can tell. It may be called while [giving way](Options::give_way).
+    pub fn urgency(&self, task: Task) -> Urgency {
+        let demands = Demands {
+            is_room_wanted: *self.room_wanted.lock() == RoomWanted::Here,
+            is_erasure_due: self.erasure_pace() == ErasurePace::Full,
+            is_erasing: self.eraser.is_locked(),
+        };
+        urgency(&self.parts, task, demands)
     }
 
     /// Reports when the disk becomes nearly full or stops being so. Also reports the free room and the sizes of the

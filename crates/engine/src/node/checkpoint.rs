@@ -46,6 +46,8 @@ struct Beginning {
 pub struct Checkpoints {
     phase: Phase,
     last: Beginning,
+    /// The last one was asked for, and not merely due.
+    was_wanted: bool,
     /// Between the beginnings of the last two.
     interval: Duration,
     /// By how many parts in a hundred the next one comes early. A shard's replicas see the same traffic,
@@ -82,6 +84,13 @@ fn replay_work(tally: &Tally, counters: &Counters) -> u64 {
 }
 
 impl Node {
+    /// Whether something waits for the checkpoint that is under way or for the next, as a split or a backup does.
+    pub fn is_checkpoint_awaited(&self) -> bool {
+        self.is_checkpoint_wanted
+            || self.checkpoints.was_wanted && !self.checkpoints.is_idle()
+            || self.workers.quotas().room.is_running_out()
+    }
+
     pub(super) fn continue_checkpoint(&mut self, driver: &mut impl Driver<Node>) -> Result<(), Distrusted> {
         match self.checkpoints.phase {
             Phase::Idle
@@ -154,7 +163,7 @@ impl Node {
             clock: self.saved_clock(),
             ..Note::default()
         };
-        self.is_checkpoint_wanted = false;
+        self.checkpoints.was_wanted = std::mem::take(&mut self.is_checkpoint_wanted);
         self.workers.quotas_mut().room.checkpoint_began();
         // While sends are refused, the log grows too slowly to finish a segment that may be all garbage.
         if self.view.health.nearly_full || self.workers.quotas().room.is_headroom_small() {

@@ -27,12 +27,7 @@ impl Worker {
         let Some(replica) = self.shards.get(ShardId(query.shard)) else {
             return self.local.clients.send(id, event::Kind::BackupPage(Default::default()));
         };
-        let read = BackupRead {
-            backup: query.id,
-            space: replica.state.space,
-            query: query.query,
-            is_node_busy: view.is_busy,
-        };
+        let read = BackupRead { backup: query.id, space: replica.state.space, query: query.query };
         let job = self.local.jobs.expect(replica.shard, Purpose::Backup(id));
         self.local.jobs.push(Job::Backup(job, read));
     }

@@ -10,7 +10,8 @@ use std::time::{Duration, Instant};
 use crossbeam_channel::{Receiver, Sender};
 use parking_lot::Mutex;
 use runnel_archive::{ColdFolder, ExtentCache, cold_failure, run_cold};
-use runnel_model::cold::{ColdJob, ColdWork, PackKind};
+use runnel_model::budget::Task;
+use runnel_model::cold::ColdJob;
 use runnel_model::read_queue::{Place, Ticket};
 use runnel_model::storage::{Done, JobId};
 use runnel_store::Error;
@@ -93,10 +94,10 @@ impl ColdThreads {
     }
 
     pub fn run(&self, id: JobId, job: Box<ColdJob>, ticket: Option<Ticket>) {
-        let queue = match &job.work {
-            ColdWork::Pack(order) if order.kind == PackKind::Reseal => &self.shared.reseals,
-            ColdWork::Pack(_) => &self.shared.packs,
-            ColdWork::Fetch(_) => &self.shared.fetches,
+        let queue = match Task::of_cold(&job.work) {
+            Task::Erasure => &self.shared.reseals,
+            Task::Packing => &self.shared.packs,
+            _ => &self.shared.fetches,
         };
         let place @ Place { owner: (_, is_page), .. } =
             ticket.as_ref().map(|it| it.place).unwrap_or_default();
@@ -154,20 +155,23 @@ impl Shared {
     }
 
     fn work(&self, queue: &Queue<Queued>, worker: &Worker<impl Fn(Result<Done, Error>)>) {
-        while let Some(Queued { id, job, ticket }) = queue.take().filter(|_| self.is_running()) {
-            let began = Instant::now();
-            let (done, errors) = match (ticket.and_then(|ticket| ticket.skipped()), self.folder(&job.folder))
-            {
-                (Some(skipped), _) => (skipped, Vec::new()),
-                (None, Ok(folder)) => run_cold(id, job.work, &worker.store, folder, &self.cache),
-                (None, Err(error)) => (cold_failure(id, &job.work), vec![error]),
-            };
-            if !errors.is_empty() && self.is_running() {
-                errors.iter().for_each(|error| self.warn(error));
-                std::thread::sleep(SHORTEST_FAILURE.saturating_sub(began.elapsed()));
-            }
-            (worker.report)(Ok(done));
+        while let Some(queued) = queue.take().filter(|_| self.is_running()) {
+            worker.background.run_with_bucket(Task::of_cold(&queued.job.work), || self.run(queued, worker));
         }
+    }
+
+    fn run(&self, Queued { id, job, ticket }: Queued, worker: &Worker<impl Fn(Result<Done, Error>)>) {
+        let began = Instant::now();
+        let (done, errors) = match (ticket.and_then(|ticket| ticket.skipped()), self.folder(&job.folder)) {
+            (Some(skipped), _) => (skipped, Vec::new()),
+            (None, Ok(folder)) => run_cold(id, job.work, &worker.store, folder, &self.cache),
+            (None, Err(error)) => (cold_failure(id, &job.work), vec![error]),
+        };
+        if !errors.is_empty() && self.is_running() {
+            errors.iter().for_each(|error| self.warn(error));
+            std::thread::sleep(SHORTEST_FAILURE.saturating_sub(began.elapsed()));
+        }
+        (worker.report)(Ok(done));
     }
 
     fn folder(&self, address: &str) -> Result<&ColdFolder, runnel_archive::Error> {

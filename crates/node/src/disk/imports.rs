@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::thread::Scope;
 
+use runnel_model::budget::Task;
 use runnel_model::storage::Done;
 use runnel_store::{Error, Store};
 
@@ -30,7 +31,7 @@ impl ImportCommitters {
             |store: &Store, _: &mut Vec<Done>| store.commit_imports().map(|()| store.has_imports_to_commit());
         // If the system allows no further thread, imports only get slower.
         _ = spawn(scope, "import", move || {
-            while worker.step(None, commit) {}
+            while worker.background.run(Task::Import, || worker.step(None, commit)) {}
             drop(counted);
         });
     }

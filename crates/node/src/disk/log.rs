@@ -10,7 +10,7 @@ use runnel_model::storage::{Done, Mark};
 use runnel_store::{Error, LogBuffer, LogWriter};
 
 use super::maintenance::Bells;
-use super::spawn;
+use super::{Background, spawn};
 use crate::log_queue::LogQueue;
 
 /// A batch has become durable.
@@ -35,6 +35,7 @@ impl LogThread {
         buffer: LogBuffer,
         mut writer: LogWriter,
         bells: Bells,
+        background: Arc<Background>,
         synced: impl Fn(Result<Synced, Error>) + Send + 'scope,
     ) -> io::Result<LogThread> {
         let queue = Arc::new(LogQueue::new(buffer));
@@ -52,6 +53,7 @@ impl LogThread {
                 let ended_at = Instant::now();
                 writer.record_duration(ended_at - began_at);
                 synced(Ok(Synced { end, mark, began_at, ended_at }));
+                background.count_sync(ended_at - began_at);
                 bells.ring();
                 written = Some(batch);
                 std::thread::sleep(writer.shortest_interval().saturating_sub(ended_at - began_at));

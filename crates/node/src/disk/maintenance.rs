@@ -1,16 +1,18 @@
 //! The threads that write checkpoints, compact the index, measure the disk's room, scrub, reclaim and erase.
 
 use std::io;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::thread::Scope;
 use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use crossbeam_channel::{Receiver, RecvTimeoutError, Sender, bounded, unbounded};
-use runnel_model::storage::{Done, ErasurePace, Job};
+use runnel_model::storage::{Done, Job};
 use runnel_proto::NodeId;
 use runnel_store::{Error, Store};
 
 use super::imports::ImportCommitters;
-use super::{Worker, spawn};
+use super::{Background, Worker, spawn};
 use crate::kept_damage::Work;
 
 /// How long background work rests when it has found nothing to do, and how long if nothing is being written either.
@@ -24,9 +26,6 @@ const SCRUB_PAUSES: (Duration, Duration) = (Duration::from_millis(500), Duration
 const SCRUB_AFTER_BYTES: u64 = 512 << 10;
 /// A step of the scrub makes up for no longer a delay than this, so that it stays short.
 const LONGEST_SCRUB_SPAN: Duration = Duration::from_secs(10);
-/// A scheduled erasure rests so many times as long as each step took, but for no longer than the limit.
-const ERASURE_REST_FACTOR: u32 = 3;
-const LONGEST_ERASURE_REST: Duration = Duration::from_secs(1);
 /// Busy nodes take turns at compacting, by their ids and their wall clocks. A shard's replicas see the same traffic, and
 /// would otherwise all be slow at the same time. Each merge rewrites a level, so waiting for its turn also saves work.
 const COMPACTION_TURNS: u64 = 3;
@@ -50,6 +49,7 @@ pub(super) struct Maintenance {
     /// Never sent on. The background threads notice that it has gone.
     _running: Sender<()>,
     bells: Bells,
+    background: Arc<Background>,
 }
 
 impl Maintenance {
@@ -69,8 +69,13 @@ impl Maintenance {
         let (eraser, stop) = (worker.clone(), stopped.clone());
         spawn(scope, "erase", move || erase(&eraser, &stop, &erase_bell))?;
         let committers = ImportCommitters::default();
-        let save = move |job| {
-            saver.run(job);
+        let background = Arc::clone(&worker.background);
+        let save = move |job: Job| {
+            saver
+                .background
+                .writes_behind_imports
+                .fetch_sub(usize::from(!matches!(job, Job::Import(..))), Relaxed);
+            saver.write(job);
             _ = for_erase.try_send(());
             has_saved.ring();
             committers.tend(scope, &saver);
@@ -111,7 +116,7 @@ impl Maintenance {
             has_work
         };
         spawn(scope, "tidy", move || repeat(&stopped, &tidy_bell, tidy))?;
-        Ok(Maintenance { writes, _running: running, bells })
+        Ok(Maintenance { writes, _running: running, bells, background })
     }
 
     pub fn bells(&self) -> Bells {
@@ -119,6 +124,9 @@ impl Maintenance {
     }
 
     pub fn run(&self, job: Job) {
+        self.background
+            .writes_behind_imports
+            .fetch_add(usize::from(!matches!(job, Job::Import(..))), Relaxed);
         self.writes.send(job).expect("the disk's threads outlive this");
     }
 }
@@ -131,14 +139,8 @@ fn may_begin_merge(node: NodeId, wall_clock: Duration) -> bool {
 
 /// `bell` rings after every checkpoint. The thread sleeps until then whenever it has no work.
 fn erase(worker: &Worker<impl Fn(Result<Done, Error>)>, stopped: &Receiver<()>, bell: &Receiver<()>) {
-    loop {
-        let began = Instant::now();
-        let rest = match (worker.tend(Work::Erasing, Store::erase), worker.store.erasure_pace()) {
-            (false, _) if bell.recv().is_err() => return,
-            (false, _) | (true, ErasurePace::Full) => Duration::ZERO,
-            (true, _) => (began.elapsed() * ERASURE_REST_FACTOR).min(LONGEST_ERASURE_REST),
-        };
-        if stopped.recv_timeout(rest) == Err(RecvTimeoutError::Disconnected) {
+    while worker.tend(Work::Erasing, Store::erase) || bell.recv().is_ok() {
+        if stopped.recv_timeout(Duration::ZERO) == Err(RecvTimeoutError::Disconnected) {
             return;
         }
     }

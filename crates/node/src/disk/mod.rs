@@ -3,9 +3,10 @@
 //! Each kind of work has its own, so that a sync never waits for a read, nor a read for a checkpoint,
 //! nor a checkpoint for a compaction. They all end when [`Disk`] is dropped.
 //!
-//! None of them has a lowered priority. A full disk gets its room back only by compacting and tidying, which a busy
-//! host would then starve, and an unprivileged thread cannot raise its priority again.
+//! They yield to messages by keeping to a [budget]. None of them has a lowered priority. A full disk gets its room back only by
+//! compacting and tidying, which a busy host would then starve, and an unprivileged thread cannot raise its priority again.
 
+mod budget;
 mod cold;
 mod imports;
 mod log;
@@ -19,11 +20,13 @@ use std::sync::Arc;
 use std::thread::{Builder, Scope};
 use std::time::Duration;
 
+use runnel_model::budget::Task;
 use runnel_model::read_queue::Ticket;
 use runnel_model::storage::{Done, Job};
 use runnel_proto::NodeId;
 use runnel_store::{Error, LogBuffer, LogWriter, Store};
 
+pub use self::budget::{Background, give_way};
 use self::cold::ColdThreads;
 use self::log::LogThread;
 pub use self::log::Synced;
@@ -37,6 +40,13 @@ pub struct Disk {
     readers: Readers,
     cold: ColdThreads,
     maintenance: Maintenance,
+    pub background: Arc<Background>,
+}
+
+impl Drop for Disk {
+    fn drop(&mut self) {
+        self.background.stop();
+    }
 }
 
 impl Disk {
@@ -51,12 +61,14 @@ impl Disk {
         synced: impl Fn(Result<Synced, Error>) + Send + 'scope,
     ) -> io::Result<Disk> {
         // If a thread can't be started, dropping these ends those before it.
-        let worker = Worker { store: Arc::clone(store), damage, report };
+        let background = Arc::new(Background::new(Arc::clone(store)));
+        let worker = Worker { store: Arc::clone(store), background: Arc::clone(&background), damage, report };
         let readers = Readers::start(scope, &worker)?;
         let cold = ColdThreads::start(scope, worker.clone())?;
         let maintenance = Maintenance::start(scope, node, worker)?;
-        let log = LogThread::start(scope, buffer, writer, maintenance.bells(), synced)?;
-        Ok(Disk { log, readers, cold, maintenance })
+        let log =
+            LogThread::start(scope, buffer, writer, maintenance.bells(), Arc::clone(&background), synced)?;
+        Ok(Disk { log, readers, cold, maintenance, background })
     }
 
     pub fn log(&self) -> &LogQueue {
@@ -98,18 +110,30 @@ pub fn spawn<'scope>(
 #[derive(Clone)]
 struct Worker<R> {
     store: Arc<Store>,
+    background: Arc<Background>,
     damage: KeptDamage,
     report: R,
 }
 
 impl<R: Fn(Result<Done, Error>)> Worker<R> {
-    fn run(&self, job: Job) {
-        self.step(Work::of(&job), |store, done| store.run(job, done).map(|()| false));
+    /// Runs a checkpoint, an import or a repair.
+    fn write(&self, job: Job) {
+        let task = Task::of(&job, None);
+        let write = || self.step(Work::of(&job), |store, done| store.run(job, done).map(|()| false));
+        match task {
+            Some(task) => self.background.run(task, write),
+            None => write(),
+        };
     }
 
     /// A [step](Worker::step) of background work, unless that would meet known damage.
     fn tend(&self, kind: Work, work: impl FnOnce(&Store, &mut Vec<Done>) -> Result<bool, Error>) -> bool {
-        !self.damage.avoids(kind) && self.step(Some(kind), work)
+        let task = match kind {
+            Work::Merging => Task::Merge,
+            Work::Erasing => Task::Erasure,
+            Work::Scrubbing | Work::Reclaiming | Work::Replica(_) => Task::Tidying,
+        };
+        !self.damage.avoids(kind) && self.background.run(task, || self.step(Some(kind), work))
     }
 
     /// Does one piece of work, reports what came of it, and says whether more is waiting.

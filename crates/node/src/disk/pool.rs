@@ -51,11 +51,11 @@ impl<T: Send> Pool<T> {
         Arc::new(Pool { name, queue: Queue::new(), extra_threads: AtomicUsize::new(0), max_extra_threads })
     }
 
-    /// `run` does a job, and says for how long it used the disk. The threads end when the queue is closed.
+    /// `run` does a job, and says for how long it used the disk, or nothing if it then had to rest. The threads end when the queue is closed.
     pub fn start<'scope>(
         self: &Arc<Self>,
         scope: &'scope Scope<'scope, '_>,
-        run: impl Fn(T) -> Duration + Clone + Send + 'scope,
+        run: impl Fn(T) -> Option<Duration> + Clone + Send + 'scope,
     ) -> io::Result<()>
     where
         T: 'scope,
@@ -66,7 +66,7 @@ impl<T: Send> Pool<T> {
     fn start_thread<'scope>(
         self: &Arc<Self>,
         scope: &'scope Scope<'scope, '_>,
-        run: impl Fn(T) -> Duration + Clone + Send + 'scope,
+        run: impl Fn(T) -> Option<Duration> + Clone + Send + 'scope,
         is_extra: bool,
     ) -> io::Result<()>
     where
@@ -103,7 +103,12 @@ impl<T: Send> Pool<T> {
 }
 
 impl Sample {
-    fn add(&mut self, job_time: Duration, threads: usize) -> Advice {
+    fn add(&mut self, job_time: Option<Duration>, threads: usize) -> Advice {
+        // More threads would only share the same budget. The rest has also spoilt the count of sleeps.
+        let Some(job_time) = job_time else {
+            *self = Sample { before: Scheduling::of_this_thread().unwrap_or_default(), ..Sample::default() };
+            return Advice::Shrink;
+        };
         self.at_jobs += job_time;
         if self.at_jobs < SAMPLE_TIME {
             return Advice::Stay;
@@ -153,7 +158,7 @@ mod tests {
         let sleep = |()| {
             let began = Instant::now();
             std::thread::sleep(Duration::from_micros(500));
-            began.elapsed()
+            Some(began.elapsed())
         };
         let is_patient = || began.elapsed() < Duration::from_secs(60);
         let (most, last) = std::thread::scope(|scope| {

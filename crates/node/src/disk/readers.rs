@@ -6,11 +6,13 @@ use std::thread::Scope;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
+use runnel_model::budget::{Cost, Task};
 use runnel_model::read_queue::{Place, Ticket};
 use runnel_model::storage::{Done, Job};
 use runnel_store::{Error, files_to_keep_open};
 
 use super::Worker;
+use super::budget::Stopwatch;
 use super::pool::Pool;
 use crate::kept_damage::Work;
 
@@ -25,8 +27,11 @@ pub(super) struct Readers {
     loads: ReadPool,
     /// Clients' reads of a few messages, which thus never wait for a long one.
     small_reads: ReadPool,
-    reads: ReadPool,
-    /// The node's own reads: entries for followers, chunks of transfers, and leaders' sweeps.
+    /// Each task has its own threads, so that one's rests hold up no other.
+    replays: ReadPool,
+    backlogs: ReadPool,
+    exports: ReadPool,
+    /// The node's own reads that never rest: entries for followers, and leaders' sweeps.
     own_reads: ReadPool,
     read_starts: Arc<ReadStarts>,
 }
@@ -42,7 +47,9 @@ impl Readers {
         let readers = Readers {
             loads: pool("load", 32),
             small_reads: pool("small-read", 32),
-            reads: pool("read", 128),
+            replays: pool("read", 128),
+            backlogs: pool("backlog", 128),
+            exports: pool("export", 32),
             own_reads: pool("own-read", 32),
             read_starts: Arc::default(),
         };
@@ -52,22 +59,27 @@ impl Readers {
         Ok(readers)
     }
 
-    fn pools(&self) -> [&ReadPool; 4] {
-        [&self.loads, &self.small_reads, &self.reads, &self.own_reads]
+    fn pools(&self) -> [&ReadPool; 6] {
+        [&self.loads, &self.small_reads, &self.replays, &self.backlogs, &self.exports, &self.own_reads]
     }
 
     pub fn run(&self, job: Job, ticket: Option<Ticket>) {
-        let (pool, place) = match (&job, &ticket) {
+        let pool = match (&job, Task::of(&job, ticket.as_ref())) {
             // A whole shard waits for these, so they never queue behind somebody's backlog.
-            (Job::Load(..), _) => (&self.loads, Place::default()),
-            (_, Some(ticket)) if ticket.is_small => (&self.small_reads, ticket.place),
-            (_, Some(ticket)) => (&self.reads, ticket.place),
-            // A backup takes turns with the subjects that read backlogs and pages, as one more of them.
-            (Job::Backup(..), None) => (&self.reads, Place::of(u64::MAX)),
-            // Each kind is an owner, so that entries wait for one chunk and one sweep at most.
-            (Job::Entries(..), None) => (&self.own_reads, Place::of(0)),
-            (Job::Export(..), None) => (&self.own_reads, Place::of(1)),
-            (_, None) => (&self.own_reads, Place::of(2)),
+            (Job::Load(..), _) => &self.loads,
+            (_, Some(Task::Replay)) => &self.replays,
+            (_, Some(Task::Export)) => &self.exports,
+            (_, Some(_)) => &self.backlogs,
+            (_, None) if ticket.is_some() => &self.small_reads,
+            (_, None) => &self.own_reads,
+        };
+        let place = match (&job, &ticket) {
+            (_, Some(ticket)) => ticket.place,
+            // A backup takes turns with the subjects that read pages, as one more of them.
+            (Job::Backup(..), None) => Place::of(u64::MAX),
+            // Entries are an owner of their own, so that they wait for one sweep at most.
+            (Job::Entries(..), None) => Place::of(1),
+            (_, None) => Place::default(),
         };
         pool.queue.push(place, (job, ticket));
     }
@@ -88,23 +100,25 @@ impl Drop for Readers {
 }
 
 impl<R: Fn(Result<Done, Error>)> Worker<R> {
-    /// Runs a job, and gives how long that took. Reporting the result can wait for the engine, and is not timed.
-    fn read(&self, job: Job, ticket: Option<Ticket>, starts: &ReadStarts) -> Duration {
-        let mut took = Duration::ZERO;
+    /// Runs a job, and gives how long that took, unless the thread then had to rest. Reporting the result can wait for the
+    /// engine, and is not timed.
+    fn read(&self, job: Job, ticket: Option<Ticket>, starts: &ReadStarts) -> Option<Duration> {
+        let (task, mut cost) = (Task::of(&job, ticket.as_ref()), Cost::default());
         if let Some(skipped) = ticket.and_then(|ticket| ticket.skipped()) {
             (self.report)(Ok(skipped));
-            return took;
+            return Some(Duration::ZERO);
         }
         let is_leaders_read = matches!(job, Job::Read(..) | Job::Measure(..) | Job::List(..));
         self.step(Work::of(&job), |store, done| {
-            let began = Instant::now();
+            let (began, stopwatch) = (Instant::now(), task.map(|_| Stopwatch::start()));
             starts.lock().extend(is_leaders_read.then_some(began));
             let result = store.run(job, done);
             starts.lock().extract_if(.., |start| is_leaders_read && *start == began).next();
-            took = began.elapsed();
+            cost = stopwatch.map_or_else(|| Cost { elapsed: began.elapsed(), ..cost }, |it| it.cost());
             result.map(|()| false)
         });
-        took
+        let has_rested = task.is_some_and(|task| self.background.pay(task, cost, Instant::now()));
+        (!has_rested).then_some(cost.elapsed)
     }
 }
 

@@ -255,6 +255,11 @@ impl Poller {
         self.client_events = Some(events);
     }
 
+    /// For how long the client whose turn is next has been waiting to be read.
+    pub fn oldest_client_wait(&self) -> Duration {
+        self.clients_to_read.front().map_or(Duration::ZERO, |&(_, since)| self.clock.now() - since)
+    }
+
     /// Passes to the broker some of what clients have sent.
     pub fn read_clients(
         &mut self,

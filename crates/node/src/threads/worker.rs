@@ -17,6 +17,7 @@ use runnel_store::LogBuffer;
 
 use super::sleeper::{Alarm, Sleeper};
 use super::{Letter, Pausable, Shared, Urgency, policy};
+use crate::disk::Disk;
 use crate::network::{ClientOutput, Lent, Poller};
 use crate::pace::{CoreShares, Pace};
 use crate::untaken::Counted;
@@ -37,6 +38,8 @@ pub struct WorkerThread {
     alarm_at: Instant,
     /// When it last told peers that the node lives.
     told_alive_at: Instant,
+    /// When its last step ended.
+    counted_at: Instant,
     /// The time that its steps have taken.
     pub busy: Duration,
     pub steps: u32,
@@ -66,6 +69,7 @@ impl WorkerThread {
             syncs_seen: 0,
             alarm_at,
             told_alive_at: alarm_at,
+            counted_at: alarm_at,
             busy: Duration::ZERO,
             steps: 0,
             shares: CoreShares::default(),
@@ -83,7 +87,7 @@ impl WorkerThread {
         self.post_mail(shared);
         self.ask_for_news(shared);
         self.alarm_at = self.next_step_at(shared);
-        self.count_step(began.elapsed(), pace);
+        self.count_step(began.elapsed(), pace, &shared.disk);
         if shared.control_requests.end_step(self.index) {
             shared.control_requests.ask(Urgency::AtOnce);
             shared.mailboxes[0].alert();
@@ -96,7 +100,10 @@ impl WorkerThread {
         policy::step_spacing(self.poller.client_interval(), shared.mailboxes.len())
     }
 
-    pub fn count_step(&mut self, took: Duration, pace: &Pace) {
+    pub fn count_step(&mut self, took: Duration, pace: &Pace, disk: &Disk) {
+        let now = Instant::now();
+        let core_wait = (now - std::mem::replace(&mut self.counted_at, now)).mul_f64(pace.shares().waited);
+        disk.background.count_step(took, self.poller.oldest_client_wait(), core_wait);
         self.busy += took;
         self.steps += 1;
         self.shares = pace.shares();

@@ -35,7 +35,7 @@ pub struct Args {
     /// Copy every message, also those that the archive has already
     #[arg(long)]
     full: bool,
-    /// How many shards to read from each node at once. They rest while the node has no core to spare
+    /// How many shards to read from each node at once. They yield to live messages
     #[arg(long, value_name = "N", default_value_t = DEFAULT_STREAMS, value_parser = clap::value_parser!(u8).range(1..=32))]
     streams: u8,
     /// How long to wait for every shard to have a leader, and for another backup to end

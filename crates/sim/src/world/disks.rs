@@ -127,9 +127,14 @@ impl World {
         let is_hung = self.node(id).is_hung
             || self.node(id).do_reads_hang
                 && matches!(event, DiskEvent::Read(_) | DiskEvent::TakeRead { .. });
+        let now = self.now;
         let Some(process) = self.process_mut(id).filter(|running| running.id == process) else { return };
         if process.is_paused || is_hung {
             return process.storage.put_off.push(event);
+        }
+        if let Some(rest) = process.storage.rest_before(&event, now) {
+            self.coverage.add("budget", "rests", 1);
+            return self.disk_later(id, rest, event);
         }
         let (store, mut done) = (process.storage.store.clone(), Vec::new());
         let syncs_before = self.node(id).drive.syncs();

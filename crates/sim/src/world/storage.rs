@@ -8,6 +8,7 @@ use runnel_model::read_queue::{FairQueue, Ticket};
 use runnel_model::storage::{Done, Job, JobId, Logged, Mark};
 use runnel_store::{Batch, LogBuffer, LogWriter, Store};
 
+use super::budget::Background;
 use crate::audit::{Spaces, Tap};
 
 /// The kinds of work that a disk does.
@@ -63,6 +64,8 @@ pub struct Storage {
     pub reads: [FairQueue<(Job, Ticket)>; 2],
     pub writes: VecDeque<Job>,
     pub is_writing: bool,
+    /// Set if its background work must yield to messages.
+    pub background: Option<Background>,
 }
 
 impl Storage {
@@ -82,6 +85,7 @@ impl Storage {
             reads,
             writes,
             is_writing,
+            background: None,
         }
     }
 

@@ -3,10 +3,10 @@
 use std::time::Duration;
 
 use runnel_sim::{
-    AIMED_DAMAGE, Allowance, CHANGING, COLD, CROWDED, CROWDED_STORMS, DAMAGED_AGAIN, DAMAGING, EFFECTS,
-    ERASING, LAST_COPIES, LASTING, LEAPS_AND_RESTARTS, LOW_LIMITS, MANY_BAD_DISKS, MORE_LASTING, ONE_WORKER,
-    OVERLAPPING, POOLED, RESTORING, SECOND_FAULTS, SLOW_LINKS, SPLITTING, STREAMING, UNREACHABLE, UPGRADING,
-    simulate, simulate_all, simulate_lasting,
+    AIMED_DAMAGE, Allowance, CHANGING, COLD, CROWDED, CROWDED_STORMS, DAMAGED_AGAIN, DAMAGING, DRIFTING,
+    EFFECTS, ERASING, GRAY, LAST_COPIES, LASTING, LEAPING, LEAPS_AND_RESTARTS, LOW_LIMITS, MANY_BAD_DISKS,
+    MORE_LASTING, ONE_WORKER, OVERLAPPING, POOLED, RESTORING, SECOND_FAULTS, SLOW_LINKS, SPLITTING, STRAINED,
+    STREAMING, UNREACHABLE, UPGRADING, simulate, simulate_all, simulate_lasting,
 };
 
 /// Each of these once failed, but takes another course now and no longer meets its bug. Journal entry 188 names the
@@ -132,6 +132,43 @@ fn seeds_with_two_releases_keep_every_promise_and_end_their_upgrade() {
     for branch in ["upgrade: finalized in a storm", "upgrade: an old node stops"] {
         assert!(campaign.coverage.count(branch) > 0, "{branch}");
     }
+}
+
+#[test]
+fn seeds_of_every_family_keep_every_promise_while_background_work_yields() {
+    let families = [
+        0,
+        CHANGING,
+        POOLED,
+        RESTORING,
+        STREAMING,
+        CROWDED,
+        SECOND_FAULTS,
+        SLOW_LINKS,
+        LEAPING,
+        LASTING,
+        DAMAGING,
+        LAST_COPIES,
+        UNREACHABLE,
+        DRIFTING,
+        OVERLAPPING,
+        CROWDED_STORMS,
+        MORE_LASTING,
+        LEAPS_AND_RESTARTS,
+        DAMAGED_AGAIN,
+        MANY_BAD_DISKS,
+        LOW_LIMITS,
+        AIMED_DAMAGE,
+        ERASING,
+        GRAY,
+        EFFECTS,
+        SPLITTING,
+        COLD,
+        UPGRADING,
+    ];
+    let campaign = simulate_all(&families.map(|first| STRAINED + first..STRAINED + first + 6));
+    assert!(campaign.failures.is_empty(), "{:#?}", campaign.failures);
+    assert!(campaign.coverage.count("budget: rests") > 0);
 }
 
 #[test]

@@ -18,6 +18,7 @@ use lsm_tree::table::filter::standard_bloom;
 use lsm_tree::{AbstractTree, AnyTree, BoxedIterator, Cache, Config, SeqNo, SequenceNumberCounter, Table};
 use lsm_tree::{DescriptorTable, TableId, merge::Merger, mvcc_stream::MvccStream};
 use parking_lot::Mutex;
+use runnel_model::budget::Urgency;
 
 use super::lsm_files::{self, Scrubber};
 use super::lsm_room::{self, Gauge};
@@ -47,6 +48,9 @@ const MAX_RUNS: usize = u8::MAX as usize;
 const CROWDED_AT_RUNS: usize = 128;
 /// The rest is for the tables that come during the merge.
 const SLACK_BELOW_RUNS: usize = 80;
+/// Merges rest less and less while the number of runs goes from the first of these to the second.
+const CALM_RUNS: u64 = 56;
+const LATE_RUNS: u64 = 112;
 /// A merge that did not fit is tried again after so many ingestions, even with no more room. They may have turned
 /// much of its input into garbage.
 const RETRY_AFTER_VERSIONS: u64 = 16;
@@ -461,6 +465,10 @@ impl Snapshot for Tables {
 
     fn has_slack(&self) -> bool {
         self.runs.len() < SLACK_BELOW_RUNS
+    }
+
+    fn merge_urgency(&self) -> Urgency {
+        Urgency::between(self.runs.len() as u64, CALM_RUNS, LATE_RUNS)
     }
 
     fn is_crowded(&self) -> bool {

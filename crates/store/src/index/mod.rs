@@ -15,6 +15,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 pub use lsm::Lsm;
+use runnel_model::budget::Urgency;
 
 use crate::error::Error;
 
@@ -90,6 +91,10 @@ pub trait Snapshot: Send + Sync {
     /// Whether compaction may be put off for some seconds, without the index becoming crowded.
     fn has_slack(&self) -> bool {
         !self.is_crowded()
+    }
+    /// How near it is to being crowded. This is full well before it is, so that no ingestion waits for a merge that rests.
+    fn merge_urgency(&self) -> Urgency {
+        Urgency::full_if(!self.has_slack())
     }
     /// Whether compaction is so far behind that ingestion must wait for it.
     fn is_crowded(&self) -> bool;

@@ -212,6 +212,18 @@ fn ingestion_goes_on_beside_a_damaged_old_table_that_is_avoided() {
 }
 
 #[test]
+fn merges_stop_resting_well_before_ingestion_would_wait_for_them() {
+    let folder = tempfile::tempdir().unwrap();
+    let (index, mut urgencies) = (open(folder.path()).unwrap(), Vec::new());
+    while !index.snapshot().unwrap().is_crowded() {
+        urgencies.push(index.snapshot().unwrap().merge_urgency());
+        ingest(&index, &mut Model::new(), [(key(0), Some(vec![2]))].into());
+    }
+    assert!(urgencies.is_sorted());
+    assert_eq!([urgencies[48], urgencies[urgencies.len() - 16]], [Urgency::NONE, Urgency::FULL]);
+}
+
+#[test]
 fn an_unfinished_table_that_imitates_a_malformed_end_is_not_damage() {
     let directory = tempfile::tempdir().unwrap();
     let writes = BTreeMap::from([(key(1), Some(vec![1]))]);

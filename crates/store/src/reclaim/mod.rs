@@ -235,6 +235,7 @@ impl Reclaimer {
         hauled: usize,
         done: &mut Vec<Done>,
     ) -> Result<Option<Haul>, Error> {
+        (parts.options.give_way)();
         parts.counters.segments_assessed.add(1);
         let view = parts.ledger.view();
         let mut next_at = view.catalog.now();
@@ -297,6 +298,7 @@ fn gather(
     // One message of each life is read first. Its lookup usually shows that the others need not be.
     let (mut firsts, mut others, mut seen) = (Listing::default(), Vec::new(), foldhash::HashSet::default());
     for piece in contents::encoded_pieces(&*view.index, segment.at(0)) {
+        (parts.options.give_way)();
         let piece = piece?;
         match view.catalog.fate(&piece.label) {
             None => return Ok(None),

@@ -10,7 +10,8 @@
 //! reclaimed while it runs is left out, but only if the latest checkpoint agrees that it is no longer held.
 //!
 //! It does ask for the log after its checkpoint to be kept, until the receiver has caught up or the
-//! export is forgotten. Otherwise a transfer that took longer than `history` would be in vain every time.
+//! export is forgotten. Otherwise a transfer that took longer than `history` would be in vain every time. The longer it took, the
+//! more log the receiver needs, and the later it is forgotten.
 
 use std::collections::VecDeque;
 use std::ops::RangeInclusive;
@@ -43,6 +44,9 @@ use crate::read::{self, Finder};
 const MAX_ENDED: usize = 64;
 /// An export is forgotten when nothing was asked of it for a whole period of this length.
 const PERIOD_MS: LogTime = 30_000;
+/// One that has ended is kept for so many times as long as it took, while its log is followed. A follower is sent twice the
+/// shard's traffic, so catching up takes about as long as the transfer did.
+const CATCH_UP_FACTOR: u64 = 2;
 /// What is passed over counts this much towards a chunk's size, so that each chunk's work is bounded.
 const PASSED_OVER_BYTES: usize = 16;
 /// A chunk ends after this long, however small it is. A full chunk of tiny messages from a slow disk would outlast
@@ -77,12 +81,25 @@ struct Open {
     to: NodeId,
     transfer: u64,
     asked_in_period: bool,
+    /// For how many idle periods it may be kept after its last chunk.
+    periods_to_catch_up: u64,
     /// Its checkpoint reflects every entry before this.
     replay_from: Address,
     progress: Arc<Mutex<Progress>>,
 }
 
 impl Open {
+    fn outlasts_period(&mut self, is_followed: bool) -> bool {
+        let was_asked = std::mem::take(&mut self.asked_in_period);
+        if self.is_sending() {
+            self.periods_to_catch_up += CATCH_UP_FACTOR;
+        } else if !was_asked && is_followed && self.periods_to_catch_up > 0 {
+            self.periods_to_catch_up -= 1;
+            return true;
+        }
+        was_asked
+    }
+
     fn is_sending(&self) -> bool {
         // One that is locked is making a chunk.
         self.progress.try_lock().is_none_or(|it| it.source.is_some())
@@ -134,14 +151,16 @@ impl Exports {
         let (&Export { space, to, transfer, chunk }, open) = (export, &mut self.table.lock().open);
         let has_same_ends = |open: &Open| (open.space, open.to) == (space, to);
         let known = open.iter().position(|open| has_same_ends(open) && open.transfer == transfer);
-        let (progress, replay_from) = match known {
-            Some(at) => open.remove(at).map(|open| (open.progress, open.replay_from))?,
+        let (progress, replay_from, periods_to_catch_up) = match known {
+            Some(at) => {
+                open.remove(at).map(|open| (open.progress, open.replay_from, open.periods_to_catch_up))?
+            }
             None if chunk == 0 => {
                 let view = parts.ledger.view();
                 let replay_from = view.catalog.replay_from();
                 let (source, mut ended) = (Some(Source::new(view, space)?), 0..MAX_ENDED);
                 open.retain(|open| !has_same_ends(open) && (open.is_sending() || ended.next().is_some()));
-                (Arc::new(Mutex::new(Progress { source, count: 0, latest: Bytes::new() })), replay_from)
+                (Arc::new(Mutex::new(Progress { source, count: 0, latest: Bytes::new() })), replay_from, 0)
             }
             None => return None,
         };
@@ -151,6 +170,7 @@ impl Exports {
             to,
             transfer,
             asked_in_period,
+            periods_to_catch_up,
             replay_from,
             progress: progress.clone(),
         });
@@ -178,7 +198,7 @@ impl Exports {
     pub fn expire(&self, now: LogTime) {
         let table = &mut *self.table.lock();
         if std::mem::replace(&mut table.period, now / PERIOD_MS) != now / PERIOD_MS {
-            table.open.retain_mut(|open| std::mem::take(&mut open.asked_in_period));
+            table.open.retain_mut(|open| open.outlasts_period(!table.unfollowed.contains(&open.space)));
         }
         if table.open.is_empty() {
             self.scan.abandon();

@@ -14,3 +14,4 @@ mod rig;
 mod sorting;
 mod summaries;
 mod transfer;
+mod urgency;

@@ -30,7 +30,7 @@ pub const TINY: Options = Options {
     chunk_bytes: 600,
     clock: Duration::default,
     index_cache_bytes: 1 << 20,
-    core_wait: Default::default,
+    give_way: || {},
     min_free_bytes: 0,
 };
 

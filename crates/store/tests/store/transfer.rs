@@ -252,6 +252,30 @@ fn the_entries_after_a_transfer_outlast_their_history_until_it_is_forgotten() {
 }
 
 #[test]
+fn the_entries_after_a_slow_transfer_are_kept_for_twice_as_long_again_as_it_took() {
+    let mut rig = source(0);
+    rig.checkpoint().unwrap();
+    assert!(export(&rig.store, 1, 0).is_some());
+    rig.chatter(1).unwrap();
+    let first = rig.last_entry;
+    let is_there_after = |rig: &mut Rig, periods| {
+        for _ in 0..periods {
+            rig.chatter(60).unwrap();
+            rig.wait(30_000);
+            rig.checkpoint().unwrap();
+            tidy(&rig.store).unwrap();
+        }
+        matches!(run(&rig.store, Job::Entries(JobId(0), vec![first])).unwrap(), Done::Entries(_, Ok(_)))
+    };
+    for chunk in 1..=4 {
+        assert!(is_there_after(&mut rig, 1) && export(&rig.store, 1, chunk).is_some());
+    }
+    (5..).map_while(|chunk| export(&rig.store, 1, chunk)).for_each(drop);
+    assert!(is_there_after(&mut rig, 8));
+    assert!(!is_there_after(&mut rig, 4));
+}
+
+#[test]
 fn the_entries_after_a_transfer_are_kept_until_the_disk_is_short_of_room() {
     const THRESHOLD: u64 = 1 << 20;
     for (capacity, is_kept) in [(3 * THRESHOLD, true), (2 * THRESHOLD, false)] {

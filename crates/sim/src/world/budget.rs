@@ -1,0 +1,79 @@
+//! Keeps a process's background work to the [budget](runnel_model::budget), on nodes whose messages are said to wait.
+//!
+//! Work takes no simulated CPU, so both its cost and the messages' waits are drawn. A job takes effect at one moment, so its task
+//! rests only between jobs, as if it had one thread.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use runnel_model::budget::{Budget, Cost, Debt, PERIOD, Task, Waits};
+use runnel_model::time::Instant;
+use runnel_store::Store;
+
+use super::storage::{DiskEvent, Storage, Work};
+use crate::agenda::{Moment, micros, millis};
+use crate::chance::Chance;
+
+/// For how long messages wait, or don't, at a stretch.
+const SPELLS: Range<Duration> = millis(200)..millis(60_000);
+const UPKEEP_CPU: Range<Duration> = micros(100)..millis(20);
+/// Chunks, extents and reads have as little as a 4,000th of their real sizes here, so there are that many more of them.
+const TRANSPORT_CPU: Range<Duration> = micros(10)..millis(1);
+
+pub struct Background {
+    budget: Budget,
+    /// Its own, so that a seed keeps its other choices.
+    chance: Chance,
+    debts: Vec<(Task, Debt)>,
+    is_strained: bool,
+    spell_ends_at: Moment,
+}
+
+impl Background {
+    pub fn new(seed: u64, now: Moment) -> Background {
+        let (budget, chance) = (Budget::new(Instant::ZERO + now), Chance::new(seed));
+        Background { budget, chance, debts: Vec::new(), is_strained: false, spell_ends_at: now }
+    }
+
+    /// For how long a task's next piece must be put off. If it need not be, it is charged.
+    fn admit(&mut self, task: Task, store: &Store, moment: Moment) -> Option<Duration> {
+        let now = Instant::ZERO + moment;
+        if moment >= self.spell_ends_at {
+            (self.is_strained, self.spell_ends_at) =
+                (!self.chance.one_in(4), moment + self.chance.span(SPELLS));
+        }
+        if self.budget.is_review_due(now) {
+            // However long ago the last review was.
+            let waited = if self.is_strained { moment + PERIOD } else { Duration::ZERO };
+            self.budget
+                .review(Waits { workers: 1, strained_time: waited, core_wait: waited, sync_time: None }, now);
+        }
+        let debt = self.debts.iter().find(|(debtor, _)| *debtor == task);
+        let rest = debt.and_then(|(_, debt)| self.budget.rest_left(debt, store.urgency(task), now));
+        if rest.is_none() {
+            let is_upkeep = matches!(task, Task::Checkpoint | Task::Merge | Task::Tidying);
+            let cpu = self.chance.span(if is_upkeep { UPKEEP_CPU } else { TRANSPORT_CPU });
+            self.debts.retain(|(debtor, _)| *debtor != task);
+            self.debts.push((task, self.budget.charge(task, Cost { cpu, elapsed: cpu }, now)));
+        }
+        rest
+    }
+}
+
+impl Storage {
+    /// For how long an event must be put off for the budget's sake.
+    pub fn rest_before(&mut self, event: &DiskEvent, now: Moment) -> Option<Duration> {
+        let background = self.background.as_mut()?;
+        let task = match event {
+            DiskEvent::Read(job) => Task::of(job, None)?,
+            DiskEvent::Cold(_, job, _) => Task::of_cold(&job.work),
+            // Pages and backlogs have one queue here, and it goes at the slower one's rate.
+            DiskEvent::TakeRead { is_small: false } => Task::Replay,
+            DiskEvent::Write => Task::of(self.writes.front()?, None)?,
+            DiskEvent::Chore(Work::Compact) => Task::Merge,
+            DiskEvent::Chore(_) => Task::Tidying,
+            DiskEvent::Sync | DiskEvent::TakeRead { .. } | DiskEvent::Report(..) => return None,
+        };
+        background.admit(task, &self.store, now)
+    }
+}
