@@ -340,3 +340,5 @@ When you add an entry, add one line for it to the list where it belongs.
 - [3881](3881-reclaiming-without-names.md) Nameless messages are judged by a scan, which is renewed when its doubt has cost as much, and by every pass of erasure.
 - [3882](3882-hashes-are-kept-when-written.md) A busy log keeps its sectors' hashes, so it recycles files that have left the page cache.
 - [3940](3940-the-feed-the-audit-log-and-replies-checked.md) A hidden feed lost events, a purge wrote none, a parameter hid a read from the audit log, and two ways gave a reply to the wrong interrupt.
+- [3840](3840-the-standing-follow.md) A tail is a follow that its answers do not end, and its next call is its credit.
+- [3841](3841-a-writer-s-flush-interval.md) A flush interval only puts off telling the connection, so order and refusals are untouched.

@@ -54,6 +54,7 @@ type engine struct {
 	holds                map[uint32]*holding
 	pools                map[uint64]*Pool
 	writers              map[uint64]*Writer
+	tails                map[uint64]*tailing
 	lastCall, lastMember uint64
 	closedBy             *Error
 }
@@ -73,6 +74,7 @@ func newEngine(config Config) (*engine, error) {
 		holds:      make(map[uint32]*holding),
 		pools:      make(map[uint64]*Pool),
 		writers:    make(map[uint64]*Writer),
+		tails:      make(map[uint64]*tailing),
 	}
 	e.running, e.stop = context.WithCancel(context.Background())
 	id := make([]byte, 16)
@@ -150,6 +152,9 @@ func (e *engine) exchange() {
 	}
 	for _, hold := range e.holds {
 		hold.lose(e.closedBy.as(ErrHoldLost))
+	}
+	for _, tail := range e.tails {
+		signal(tail.changed)
 	}
 	for id := range e.calls {
 		e.end(id, e.closedBy.as(ErrUnknown))

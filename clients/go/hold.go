@@ -247,12 +247,18 @@ func (e *engine) OnAttached(call uint64, hold uint32, held []byte) {
 	e.end(call, nil)
 }
 
-func (e *engine) OnMessage(hold uint32, life, seq, sentAt, round uint64, body, headers []byte) {
-	message := Message{Position: Position{life, seq}, Body: bytes.Clone(body), Time: timeFrom(sentAt), Round: round}
+// copyMessage makes a message of an event's fields, which are in the core's memory.
+func copyMessage(position Position, sentAt uint64, body, headers []byte) Message {
+	message := Message{Position: position, Body: bytes.Clone(body), Time: timeFrom(sentAt)}
 	if len(headers) > 0 {
 		message.Headers = headersFrom(decode(headers, &wire.Send{}).Headers)
 	}
-	h := e.holds[hold]
+	return message
+}
+
+func (e *engine) OnMessage(hold uint32, life, seq, sentAt, round uint64, body, headers []byte) {
+	message, h := copyMessage(Position{life, seq}, sentAt, body, headers), e.holds[hold]
+	message.Round = round
 	h.copies = append(h.copies, message)
 	signal(h.changed)
 }

@@ -63,6 +63,8 @@ type Message struct {
 	Time time.Time
 	// Round rises whenever a hold's uncommitted messages are handed back. It is 0 for a message that was read.
 	Round uint64
+	// Generation is set by [Client.Tail]. Store it with the position, for [TailOptions].
+	Generation uint64
 }
 
 func headersFrom(from []*wire.Header) (headers []Header) {
@@ -73,7 +75,7 @@ func headersFrom(from []*wire.Header) (headers []Header) {
 }
 
 func messageFrom(from *wire.Message, round uint64) Message {
-	return Message{positionFrom(from.Position), from.Body, headersFrom(from.Headers), timeFrom(from.Time), round}
+	return Message{positionFrom(from.Position), from.Body, headersFrom(from.Headers), timeFrom(from.Time), round, 0}
 }
 
 // Paused says why a group gets no deliveries from a channel. It is the zero value if the group does.

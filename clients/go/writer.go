@@ -2,6 +2,7 @@ package runnel
 
 import (
 	"context"
+	"time"
 
 	"runnel/internal/wire"
 )
@@ -36,6 +37,15 @@ func (c *Client) Writer(ctx context.Context, channel string) *Writer {
 	e.commands.OpenWriter(w.id, c.topic, []byte(channel))
 	e.flushSoon()
 	return w
+}
+
+// SetFlushInterval has messages wait up to interval, and 1 s at most, so that several leave and reach their readers
+// together. The first goes at once, and so does the first after a pause. That saves CPU on the nodes and in readers,
+// and is off because it adds to the other messages' waits (journal 3841).
+func (w *Writer) SetFlushInterval(interval time.Duration) {
+	if w.ended == nil {
+		w.engine.report(func() { w.engine.commands.SetFlushInterval(w.id, max(interval, 0).Seconds()) })
+	}
 }
 
 // Write sends a copy of a message now. It waits only until there is room for the next, which is usually at once.

@@ -11,35 +11,36 @@ import dataclasses
 import subprocess
 import uuid
 from pathlib import Path
-from typing import Any
 
 import pytest
 from cluster import PATIENCE, PROGRAM, Cluster, free_ports
+from stage import Stage, at, error
 
 import runnel
+from runnel._values import generation_of
 from runnel.turns import Turns
 from runnel.wire import runnel_pb2 as pb
 
 
-def undo_first_answer(client: runnel.Client, monkeypatch: pytest.MonkeyPatch) -> None:
-    follow = client.follow
+async def test_a_tail_is_told(stage: Stage) -> None:
+    messages = (await stage.opened()).tail("chat")
+    taking = asyncio.ensure_future(anext(messages))
+    page = pb.Followed(messages=[pb.Message(position=at(1))], after=at(0), end=at(1), generation=7)
+    stage.a.answer(await stage.a.call("follow"), followed=page)
+    assert generation_of((await taking).position) == 7
 
-    async def once(*args: Any, **options: Any) -> runnel.Followed:
-        monkeypatch.undo()
-        return dataclasses.replace(await follow(*args, **options), generation=7)
+    taking = asyncio.ensure_future(anext(messages))
+    second = await stage.a.call("follow")
+    assert (second.follow.after, second.follow.generation) == (at(1), 7)
+    stage.a.answer(second, refused=error(pb.NOT_HELD))
+    with pytest.raises(runnel.Refused, match="NOT_HELD"):
+        await taking
 
-    monkeypatch.setattr(client, "follow", once)
 
-
-async def test_a_tail_is_told(client: runnel.Client, monkeypatch: pytest.MonkeyPatch) -> None:
+async def test_a_tail_from_an_undone_position_is_refused(client: runnel.Client) -> None:
     name = uuid.uuid4().hex
-    await client.send(name, "before")
-    undo_first_answer(client, monkeypatch)
-    messages = aiter(client.tail(name))
-    await anext(messages)
-    await client.send(name, "after")
     with pytest.raises(runnel.Refused, match="restored or salvaged"):
-        await anext(messages)
+        await anext(client.tail(name, await client.send(name, "before"), generation=7))
 
 
 async def test_a_watcher_gets_a_new_snapshot(client: runnel.Client, monkeypatch: pytest.MonkeyPatch) -> None:

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import asyncio
 import contextlib
+import math
 import ssl
 import subprocess
 from collections.abc import AsyncIterator, Iterator
@@ -260,6 +261,22 @@ async def test_all_readers_agree_on_a_conversation_with_a_private_message(
         await ops.send("c", '{"type":"message","id":"b"}', topic="turns", headers=flag)
         assert await statuses(turns) == await statuses(Turns(ada, "turns")) == ["queued"]
         assert (await ada.read("c", topic="turns")).messages[-1].body == b'{"type":"step"}'
+
+
+async def test_a_tail_is_pushed_nothing_private_also_once_its_topic_has_come_to_hold_turns(
+    guarded: Cluster, clean_loop: None
+) -> None:
+    async with client_of_turns(guarded, "ops --admin") as ops, client_of_turns(guarded, "ada --read") as ada:
+        await ops.admin.create_topic("turns", history=math.inf)
+        await ops.send("c", "open", topic="turns")
+        tail = ada.tail("c", topic="turns")
+        assert (await anext(tail)).body == b"open"
+        pushed = asyncio.ensure_future(anext(tail))
+        await ops.send("c", "secret", topic="turns", headers={"runnel-private": ""})
+        assert (await pushed).body == b""
+        await Turns.open(ops)
+        await ops.send("c", '{"type":"step","result":"secret"}', topic="turns")
+        assert (await anext(tail)).body == b'{"type":"step"}'
 
 
 async def test_a_quota_delays_a_turn_s_records_and_repeats_nothing(

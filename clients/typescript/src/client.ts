@@ -27,8 +27,10 @@ import {
   append,
   appendedFrom,
   follow,
+  followCall,
   generationFor,
 } from "./streams.js";
+import { tail } from "./tail.js";
 import { Tls, type TlsOptions } from "./tls.js";
 import type { ChannelInfo, Location, Message, Page, Paused, Position, Stats } from "./values.js";
 import { channelFrom, heldFrom, pageFrom, pageGenerations, pausedFrom, positionFrom } from "./values.js";
@@ -37,6 +39,8 @@ import type * as wire from "./wire/runnel.js";
 import { Writer } from "./writer.js";
 
 const DEFAULT_SERVERS = "127.0.0.1:7400";
+
+const TAIL_OPTIONS = [...limits.CHANNEL_OPTIONS, "after", "generation", "maxBytes", "awaitCreation"];
 
 const CLIENT_OPTIONS = [
   "cluster",
@@ -91,6 +95,12 @@ export interface SendOptions extends ChannelOptions {
 }
 
 export interface WriterOptions {
+  /**
+   * For how many milliseconds, 1,000 at most, messages may wait to leave together. The first goes at once, and so does
+   * the first after a pause. That saves CPU on the nodes and in readers, and is off because it adds to the other
+   * messages' waits. Turn it on where CPU counts for more (journal 3841).
+   */
+  flushInterval?: number | undefined;
   topic?: string | undefined;
   /** Milliseconds for each message. The default is the client's. */
   timeout?: number | undefined;
@@ -224,9 +234,11 @@ export class Client implements AsyncDisposable {
 
   /** Makes a `Writer`, which streams messages to a channel without awaiting each. Throws `Refused` for a bad name. */
   writer(channel: string, options: WriterOptions = {}): Writer {
-    limits.checkOptions(options, ["topic", "timeout", "group"]);
+    limits.checkOptions(options, ["topic", "timeout", "group", "flushInterval"]);
     const timeout = limits.timeout(options.timeout ?? this.#engine.settings.timeout);
-    return new Writer(this.#engine, limits.onChannel(channel, options.topic), timeout);
+    const interval = limits.span("flushInterval", options.flushInterval ?? 0, 1001);
+    if (interval > 1000) throw new Refused("BAD_REQUEST", "a `flushInterval` can be 1,000 ms at most");
+    return new Writer(this.#engine, limits.onChannel(channel, options.topic), timeout, interval);
   }
 
   /**
@@ -406,34 +418,18 @@ export class Client implements AsyncDisposable {
   }
 
   /**
-   * Like `follow`, but goes on until the channel is closed. It takes no hold, and moves nothing. If the channel was
-   * abandoned, it throws `Refused` with `CHANNEL_CLOSED` after the last message.
+   * Like `follow`, but goes on until the channel is closed, and the broker pushes each message. It takes no hold, and
+   * moves nothing. If the channel was abandoned, it throws `Refused` with `CHANNEL_CLOSED` after the last message.
    */
-  async *tail(
+  tail(
     channel: string,
     options: Pick<FollowOptions, "after" | "generation" | "maxBytes" | "awaitCreation"> & ChannelOptions = {},
   ): AsyncGenerator<Message, void> {
-    limits.checkOptions(options, [
-      ...limits.CHANNEL_OPTIONS,
-      "after",
-      "generation",
-      "maxBytes",
-      "awaitCreation",
-    ]);
-    let answer = await this.follow(channel, options);
-    for (;;) {
-      yield* answer.messages;
-      if (answer.isFinished && answer.form.abandoned)
-        throw new Refused("CHANNEL_CLOSED", "the channel was abandoned, and may be incomplete");
-      if (answer.isFinished) return;
-      answer = await this.follow(channel, {
-        ...options,
-        after: answer.nextAfter,
-        generation: answer.generation,
-        wait: Infinity,
-        goesOn: true,
-      });
-    }
+    const request = () => {
+      limits.checkOptions(options, TAIL_OPTIONS);
+      return followCall(limits.onChannel(channel, options.topic), options).encode();
+    };
+    return tail(this.#engine, request, options);
   }
 
   /** Describes a channel as it is now, whether it exists or not. This does not count as activity. */

@@ -15,7 +15,7 @@ import type { Holding } from "./holding.js";
 import * as limits from "./limits.js";
 import type { Member } from "./member.js";
 import { appendedFrom } from "./streams.js";
-import { type Location, Message, Position, type Stats, channelFrom } from "./values.js";
+import { type Location, Message, Position, type Stats, channelFrom, pageGenerations } from "./values.js";
 import * as wire from "./wire/runnel.js";
 
 /** How the core ends a call that is cancelled, as it would at the call's deadline. */
@@ -52,6 +52,15 @@ export interface Progress {
   isCrowded: boolean;
 }
 
+/** What the core has said of a tail. */
+export interface Tailing {
+  /** The core gives at most a window of them before it pauses. */
+  readonly messages: Message[];
+  isPaused: boolean;
+  end: { error?: Refused } | undefined;
+  wake(): void;
+}
+
 type PromiseKind = new <T>(
   settle: (onOk: (value: T) => void, onFailure: Pending["reject"]) => void,
 ) => Promise<T>;
@@ -59,7 +68,7 @@ type PromiseKind = new <T>(
 /** Writes the command of a call. */
 type Writing = (call: number, madeAt: number, timeout: number) => void;
 
-function abortedUnsent(signal: AbortSignal): Refused {
+export function abortedUnsent(signal: AbortSignal): Refused {
   return new Refused("UNAVAILABLE", "the call was aborted, and had no effect", { cause: signal.reason });
 }
 
@@ -74,6 +83,7 @@ export class Engine extends Driver implements Events {
   readonly servers = new Map<number, TurnServer>();
   readonly attempts = new Map<number, { isIdle: boolean; cancel(): void }>();
   readonly writers = new Map<number, Progress>();
+  readonly tails = new Map<number, Tailing>();
   /** The messages of the answer that is being handled. */
   items: Message[] = [];
   lastCall = 0;
@@ -191,6 +201,31 @@ export class Engine extends Driver implements Events {
     headers: Uint8Array,
   ): void {
     this.items.push(new Message(new Position(life, seq), body, headersFrom(headers), time, round));
+  }
+
+  onTailMessage(
+    tail: number,
+    life: number,
+    seq: number,
+    time: number,
+    generation: number,
+    body: Uint8Array,
+    headers: Uint8Array,
+  ): void {
+    const [tailing, position] = [this.tails.get(tail), new Position(life, seq)];
+    if (generation) pageGenerations.set(position, generation);
+    tailing?.messages.push(new Message(position, body, headersFrom(headers), time, 0));
+    tailing?.wake();
+  }
+
+  onTailPaused(tail: number): void {
+    const tailing = this.tails.get(tail);
+    if (tailing) tailing.isPaused = true;
+    tailing?.wake();
+  }
+
+  onTailEnded(tail: number, error: Uint8Array): void {
+    this.#endTail(tail, error.length ? refusal(wire.Error.decode(error)) : undefined);
   }
 
   onCrowded(writer: number): void {
@@ -338,10 +373,20 @@ export class Engine extends Driver implements Events {
     this.#failures.close();
     for (const member of this.members.values()) member.end(new Refused(code, message));
     for (const hold of this.holds.values()) hold.lose(new HoldLost(code, message));
+    for (const tail of this.tails.keys()) this.#endTail(tail, new Refused(code, message));
     for (const [call, { promise }] of this.#calls) {
       this.#fail(call, new (promise instanceof WriterPromise ? Unknown : Failure)(code, message));
     }
     this.#endClosing();
+  }
+
+  #endTail(tail: number, error: Refused | undefined): void {
+    const tailing = this.tails.get(tail);
+    if (!tailing) return;
+    this.tails.delete(tail);
+    if (error) this.ownErrors.add(error);
+    tailing.end = error ? { error } : {};
+    tailing.wake();
   }
 
   #cancel(call: number): void {

@@ -201,6 +201,21 @@ export function appendedFrom({
 export function follow(
   engine: Engine,
   subject: limits.Subject,
+  options: FollowOptions,
+  round = 0,
+): Promise<Followed> {
+  const [call, { timeout = engine.settings.timeout, signal }] = [
+    followCall(subject, options, round),
+    options,
+  ];
+  return engine.ask(call, (answer) => followedFrom(answer, engine.items), {
+    timeout: call.kind.value.wait + limits.timeout(timeout),
+    signal,
+  });
+}
+
+export function followCall(
+  subject: limits.Subject,
   {
     after,
     generation = typeof after === "object" ? pageGenerations.get(after) : undefined,
@@ -208,11 +223,9 @@ export function follow(
     maxBytes = 0,
     goesOn = false,
     awaitCreation,
-    timeout = engine.settings.timeout,
-    signal,
   }: FollowOptions,
   round = 0,
-): Promise<Followed> {
+): Call<limits.CallOf<"follow">> {
   if (wait > limits.MAX_WAIT_MS && wait !== Infinity)
     throw new Refused("BAD_REQUEST", "a follow can wait 30,000 ms at most; use `tail` to wait for longer");
   const value: wire.Follow = {
@@ -228,12 +241,9 @@ export function follow(
     awaitCreation: limits.flag("awaitCreation", awaitCreation),
     round: BigInt(limits.integer("a round", round)),
     generation: generation === undefined ? undefined : BigInt(limits.integer("a generation", generation)),
+    window: 0,
   };
-  const call = new Call(subject, { $case: "follow", value } as const);
-  return engine.ask(call, (answer) => followedFrom(answer, engine.items), {
-    timeout: value.wait + limits.timeout(timeout),
-    signal,
-  });
+  return new Call(subject, { $case: "follow", value });
 }
 
 function followedFrom(answer: wire.Followed, messages: Message[]): Followed {

@@ -35,13 +35,14 @@ export class Writer implements AsyncDisposable {
   #latestWait: WriterPromise<unknown> | undefined;
 
   /** @internal */
-  constructor(engine: Engine, { topic, channel }: limits.Subject, timeout: number) {
+  constructor(engine: Engine, { topic, channel }: limits.Subject, timeout: number, flushInterval: number) {
     this.#engine = engine;
     this.#id = ++engine.lastCall;
     this.#seconds = timeout / 1000;
     engine.writers.set(this.#id, this.#progress);
     collected.register(this, [engine, this.#id]);
     engine.commands.openWriter(this.#id, topic, channel);
+    if (flushInterval) engine.commands.setFlushInterval(this.#id, flushInterval / 1000);
     engine.flushSoon(false);
   }
 

@@ -157,3 +157,22 @@ test("a silent writer's channel closes as abandoned", async () => {
   deepEqual([form.closed, form.abandoned, form.abandonAfter], [true, true, 300]);
   await rejects(client.closeChannel("silent"), { code: "CHANNEL_CLOSED" });
 });
+
+test("a tail that is not read loses nothing, and one that waits ends with its signal or its client", async () => {
+  const client = cluster.client();
+  await client.send("stopped", "first");
+  const [tail, aborter] = [client.tail("stopped"), new AbortController()];
+  equal((await tail.next()).value?.text, "first");
+  const writer = client.writer("stopped", { flushInterval: 50 });
+  for (let number = 0; number < 100; number++) await writer.write(new Uint8Array(100_000).fill(number));
+  for (let number = 0; number < 100; number++) equal((await tail.next()).value?.body[0], number);
+  throws(() => client.writer("stopped", { flushInterval: 1001 }), { code: "BAD_REQUEST" });
+
+  const aborted = client.tail("stopped", { after: "end", signal: aborter.signal }).next();
+  const orphaned = rejects(tail.next(), { code: "CLOSED" });
+  await sleep(50);
+  aborter.abort();
+  await rejects(aborted, { code: "UNAVAILABLE", message: /aborted/ });
+  await client.close();
+  await orphaned;
+});

@@ -6,10 +6,12 @@
  */
 
 import { equal, rejects } from "node:assert/strict";
-import { type TestContext, after, test } from "node:test";
+import { after, test } from "node:test";
 
 import { pageGenerations } from "../dist/values.js";
+import * as wire from "../dist/wire/runnel.js";
 import { Cluster } from "./cluster.js";
+import { answer, at, refused, stage } from "./stage.js";
 
 const cluster = await Cluster.start();
 const client = cluster.client();
@@ -18,19 +20,22 @@ after(async () => {
   await cluster[Symbol.asyncDispose]();
 });
 
-function undoFirstAnswer(t: TestContext): void {
-  const follow = client.follow.bind(client);
-  const once: typeof follow = async (...args) => ({ ...(await follow(...args)), generation: 7 });
-  t.mock.method(client, "follow", once, { times: 1 });
-}
+test("a tail is told", async () => {
+  using s = await stage();
+  const messages = s.client.tail("chat");
+  const first = messages.next();
+  await s.one.open();
+  const value = wire.Followed.decode(new Uint8Array());
+  const message = { position: at(1), time: 0n, body: new Uint8Array(), headers: [] };
+  Object.assign(value, { messages: [message], after: at(0), end: at(1), generation: 7n });
+  s.one.send(answer(await s.one.call("follow"), { $case: "followed", value }));
+  equal(pageGenerations.get((await first).value!.position), 7);
 
-test("a tail is told", async (t) => {
-  await client.send("chat", "before");
-  undoFirstAnswer(t);
-  const messages = client.tail("chat");
-  await messages.next();
-  await client.send("chat", "after");
-  await rejects(messages.next(), /restored or salvaged/);
+  const refusal = rejects(messages.next(), { code: "NOT_HELD" });
+  const second = await s.one.call("follow");
+  equal(second.kind.value.generation, 7n);
+  s.one.send(refused(second, "NOT_HELD"));
+  await refusal;
 });
 
 test("only the reader of an undone page is told", async () => {

@@ -121,6 +121,14 @@ records! {
         ReleaseWriter { writer: u64 },
         /// Like `Call`, but the messages of a read or a follow come as `Item`s, and are left out of the answer.
         Fetch { call: u64, made_at: f64, timeout: f64, request: &'a [u8] },
+        /// Begins a tail, whose id is the next number of a call. `request` is a `Call` with its first follow.
+        OpenTail { tail: u64, timeout: f64, request: &'a [u8] },
+        /// The application has taken all of a tail's messages since `TailPaused`, and wants more.
+        ContinueTail { tail: u64 },
+        /// Ends a tail, unless it has ended. Events that were written for it before may still come.
+        CloseTail { tail: u64 },
+        /// Has a writer's messages wait up to so many seconds to leave together, but for the first.
+        SetFlushInterval { writer: u64, interval: f64 },
     }
 }
 
@@ -197,5 +205,11 @@ records! {
         Stored { writer: u64, count: u64 },
         /// A message that belongs in the next `Answered`.
         Item { life: u64, seq: u64, time: u64, round: u64, body: &'a [u8], headers: &'a [u8] },
+        /// A tail's next message, for the host to queue. At most a window of them comes before `TailPaused`.
+        TailMessage { tail: u64, life: u64, seq: u64, time: u64, generation: u64, body: &'a [u8], headers: &'a [u8] },
+        /// A tail gets nothing more until `ContinueTail`.
+        TailPaused { tail: u64 },
+        /// A tail has had its last message, and its id is free. `error` is a refusal, or empty if the channel is closed and whole.
+        TailEnded { tail: u64, error: &'a [u8] },
     }
 }

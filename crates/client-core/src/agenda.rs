@@ -41,6 +41,11 @@ id! {
 }
 
 id! {
+    /// A tail, until the application closes it. Never used twice.
+    TailId(u64)
+}
+
+id! {
     /// A call's place in the order of its session.
     CallNumber(u64)
 }
@@ -68,6 +73,8 @@ pub enum Output {
     /// A member may have a loan to [take](super::Machine::take_loan), or has been ended. It is repeated
     /// as `Readable` is.
     Lent(MemberId),
+    /// A tail has something to [take](super::Machine::take_from_tail). This is not repeated while it has pages left.
+    Tailed(TailId),
     /// Get an access token, and pass it to [`Machine::handle_token`](super::Machine::handle_token).
     TokenWanted,
     /// The machine has closed. It has no connections, live holds or timers, and refuses every call.
@@ -97,6 +104,8 @@ pub(crate) enum Timer {
     Room,
     /// What is not urgent has waited long enough for company.
     Linger(ConnectionId),
+    /// The flush interval of some writers' messages for the shard is over.
+    Gathered(ShardId),
     /// A hold's commits have waited long enough to be merged.
     Commit(HoldId),
     /// A node's back-off is over.

@@ -3,7 +3,7 @@
 use runnel_proto::wire::{self, call::Kind, follow::Start};
 use runnel_proto::{Error, ShardId, Token, limits};
 
-use super::agenda::{Agenda, CallId, CallNumber, Ending, Timer, WriterId};
+use super::agenda::{Agenda, CallId, CallNumber, Ending, TailId, Timer, WriterId};
 use crate::outcome::Failure;
 use crate::time::Instant;
 
@@ -31,6 +31,8 @@ pub(crate) struct Call {
     pub is_pipelined: bool,
     /// The writer that made this send, and gets its ending.
     pub writer: Option<WriterId>,
+    /// Whether it is the follow of the tail that has its caller's id, which gets its answers.
+    pub is_for_tail: bool,
     /// For a follow: when its wait is over, however often it is sent.
     pub waits_until: Option<Instant>,
 }
@@ -46,6 +48,7 @@ impl Call {
             is_leased: false,
             is_pipelined: false,
             writer: None,
+            is_for_tail: false,
             waits_until: None,
         })
     }
@@ -73,6 +76,10 @@ impl Call {
 
     pub fn is_follow(&self) -> bool {
         self.waits_until.is_some()
+    }
+
+    pub fn tail(&self) -> Option<TailId> {
+        self.caller.filter(|_| self.is_for_tail).map(|caller| TailId(caller.id.0))
     }
 
     pub fn is_waiting(&self) -> bool {

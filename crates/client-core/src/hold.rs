@@ -256,7 +256,7 @@ impl Hold {
         (cost > 0).then(|| {
             let channel = self.channel.unpack();
             let (shard, token) = (self.shard.0, self.token.0);
-            wire::Credit { shard, topic: channel.topic, channel: channel.name, token, cost }
+            wire::Credit { shard, topic: channel.topic, channel: channel.name, token, cost, ends_follow: 0 }
         })
     }
 

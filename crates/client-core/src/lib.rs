@@ -49,11 +49,11 @@ pub mod throttle;
 mod time;
 mod tokens;
 
-pub use agenda::{CallId, ConnectionId, Ending, HoldId, MemberId, Output, WriterId};
+pub use agenda::{CallId, ConnectionId, Ending, HoldId, MemberId, Output, TailId, WriterId};
 pub use channel::{Channel, keep_invalid};
 pub use config::{Access, Config, Secret};
 pub use hold::Preview;
-pub use machine::{Location, Machine, Stats, Until};
+pub use machine::{Location, Machine, Stats, TailEvent, Until};
 pub use message::{ANY_GENERATION, Held, HoldEvent, Message, Page, Start};
 pub use operation::{HoldOperation, LeaseOperation, Operation, Suspension, has_bare_position};
 pub use outcome::{Failure, Outcome, Reply};

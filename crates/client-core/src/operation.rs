@@ -317,7 +317,8 @@ fn checked_follow(follow: wire::Follow) -> Result<Kind, Error> {
     if follow.wait > MAX_WAIT {
         return Err(Error::new(Code::BadRequest, format!("a follow can wait {MAX_WAIT} ms at most")));
     }
-    Ok(Kind::Follow(follow))
+    // Only a tail can take more than one answer.
+    Ok(Kind::Follow(wire::Follow { window: 0, ..follow }))
 }
 
 /// Refuses a span that the broker would change, because the holder relies on the lease for as long as it asked.

@@ -51,6 +51,8 @@ pub(crate) struct Session {
     last_invited: Option<HoldId>,
     /// The holds whose credit is due.
     pub credits: VecDeque<Token>,
+    /// The standing follows that the leader is to be told to drop.
+    pub called_off: Vec<CallNumber>,
     /// Attaches that are past their deadline but may yet be answered, with a token to give back.
     pub abandoned: BTreeMap<CallNumber, Box<Call>>,
     /// Detaches that an overloaded node refused, to be made again shortly.
@@ -188,6 +190,7 @@ impl Session {
             deferred: _,
             last_invited: _,
             credits: _,
+            called_off: _,
             abandoned: _,
             unsent: _,
             blocked: _,
@@ -202,6 +205,7 @@ impl Session {
         self.state = State::Closed;
         self.deferred.clear();
         self.credits.clear();
+        self.called_off.clear();
         self.abandoned.clear();
     }
 

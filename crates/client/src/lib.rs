@@ -73,7 +73,7 @@ pub use protocol::{
 };
 pub use runtime::{
     BackupConnection, Builder, Client, Event, Hold, Holder, Inbox, Lease, Listing, Loan, Pending, Report,
-    Survey, Worker, Writer, node_status, vouch,
+    Survey, Tail, Worker, Writer, node_status, vouch,
 };
 #[doc(hidden)]
 pub use {

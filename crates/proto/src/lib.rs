@@ -7,6 +7,7 @@ pub mod cold;
 mod diff;
 pub mod erasure;
 mod error;
+mod followed;
 pub mod frame;
 mod frequent_calls;
 mod frequent_events;

@@ -1,6 +1,7 @@
 //! Runs the tasks of turns beside a client's machine.
 
 use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
 use std::sync::{Arc, Mutex};
 use std::task::{Context, Poll, Wake, Waker};
 use std::time::Duration;
@@ -8,7 +9,9 @@ use std::time::Duration;
 use futures_util::future::{AbortHandle, BoxFuture, abortable};
 use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt};
-use runnel_client_core::{CallId, Ending, HoldEvent, HoldId, Instant, Machine, MemberId, Output, Reply};
+use runnel_client_core::{
+    CallId, Ending, HoldEvent, HoldId, Instant, Machine, MemberId, Output, Reply, TailEvent, TailId,
+};
 
 use crate::io::{Answerer, Deliveries, Event, Io, Loan, Membership, Request};
 use crate::request::{self, Control};
@@ -26,6 +29,8 @@ pub struct Engine {
     /// The host's calls that have not ended.
     running: BTreeMap<u64, (AbortHandle, Watched<Control>)>,
     calls: BTreeMap<CallId, Answerer>,
+    /// The tails whose next pages are awaited.
+    tails: BTreeMap<TailId, Answerer>,
     members: BTreeMap<MemberId, Watched<Membership>>,
     loans: BTreeMap<HoldId, Watched<Deliveries>>,
 }
@@ -42,8 +47,8 @@ impl Wake for Woken {
 impl Engine {
     /// `timeout` is that of each call to the cluster.
     pub fn new(now: Instant, timeout: Duration) -> Engine {
-        let (registry, tasks, woken, running, calls, members, loans) = Default::default();
-        Engine { io: Io::new(now, timeout), registry, tasks, woken, running, calls, members, loans }
+        let (registry, tasks, woken, running, calls, tails, members, loans) = Default::default();
+        Engine { io: Io::new(now, timeout), registry, tasks, woken, running, calls, tails, members, loans }
     }
 
     /// Begins a host's call, which ends with [`Event::Ended`]. `time` is in milliseconds since the Unix epoch at `made_at`.
@@ -97,6 +102,7 @@ impl Engine {
                 }
                 _ = self.calls.remove(&id)?.send(outcome);
             }
+            Output::Tailed(id) if id.0 > Io::FIRST_NUMBER => self.take_page(machine, now, id),
             Output::Lent(id) if id.0 > Io::FIRST_NUMBER => self.take_loans(machine, now, id),
             Output::Readable(id) if self.loans.contains_key(&id) => self.take_deliveries(machine, now, id),
             other => return Some(other),
@@ -153,6 +159,17 @@ impl Engine {
                     answerer,
                 );
             }
+            Request::OpenTail(tail, channel, first) => {
+                machine.aside(tail.0, |it| it.open_tail(now, self.io.timeout, channel, first));
+            }
+            Request::NextPage(tail, answerer) => {
+                self.tails.insert(tail, answerer);
+                self.take_page(machine, now, tail);
+            }
+            Request::CloseTail(tail) => {
+                self.tails.remove(&tail);
+                machine.close_tail(now, tail);
+            }
             Request::Release(hold) => {
                 self.loans.remove(&hold);
                 machine.release(now, hold);
@@ -168,6 +185,18 @@ impl Engine {
             }
             Request::Spawn(task) => lock(&self.tasks).push(task),
         }
+    }
+
+    fn take_page(&mut self, machine: &mut Machine, now: Instant, id: TailId) {
+        let Entry::Occupied(awaited) = self.tails.entry(id) else { return };
+        machine.continue_tail(now, id);
+        let outcome = match machine.take_from_tail(id) {
+            TailEvent::Waiting | TailEvent::Idle => return,
+            TailEvent::Page(page) => Ok(Reply::Followed(page)),
+            TailEvent::Finished => Ok(Reply::Done),
+            TailEvent::Failed(failure) => Err(failure),
+        };
+        _ = awaited.remove().send(outcome);
     }
 
     fn take_loans(&mut self, machine: &mut Machine, now: Instant, member: MemberId) {

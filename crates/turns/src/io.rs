@@ -10,7 +10,7 @@ use futures_channel::oneshot;
 use futures_util::FutureExt;
 use futures_util::future::{BoxFuture, Either, select, try_join_all};
 use runnel_client_core::{
-    Channel, Failure, Held, HoldId, HoldOperation, Instant, MemberId, Operation, Outcome, Pool, Reply,
+    Channel, Failure, Held, HoldId, HoldOperation, Instant, MemberId, Operation, Outcome, Pool, Reply, TailId,
 };
 use runnel_proto::name::PRIVATE_HEADER;
 use runnel_proto::wire::{
@@ -53,6 +53,9 @@ pub enum Request {
         handler_died: bool,
         answerer: Answerer,
     },
+    OpenTail(TailId, Channel, Follow),
+    NextPage(TailId, Answerer),
+    CloseTail(TailId),
     Release(HoldId),
     Join(MemberId, Pool, Watched<Membership>),
     Leave(MemberId),
@@ -116,6 +119,30 @@ macro_rules! expecting {
             _ => Err(Failure::unfitting_answer()),
         })
     };
+}
+
+/// A read that the broker pushes to, until this is dropped.
+pub struct Tail {
+    io: Io,
+    id: TailId,
+    next: Option<Pending>,
+}
+
+impl Tail {
+    /// Must not be called after a failure, or after a page that is finished.
+    pub fn poll_page(&mut self, context: &mut Context) -> Poll<Outcome<Box<Followed>>> {
+        let next =
+            self.next.get_or_insert_with(|| self.io.ask(|answerer| Request::NextPage(self.id, answerer)));
+        let page = std::task::ready!(expecting!(Followed, next).poll_unpin(context));
+        self.next = None;
+        Poll::Ready(page)
+    }
+}
+
+impl Drop for Tail {
+    fn drop(&mut self) {
+        self.io.request(Request::CloseTail(self.id));
+    }
 }
 
 impl Io {
@@ -214,6 +241,13 @@ impl Io {
             self.ask(|answerer| Request::Call(Operation::Follow(channel, follow), deadline, answerer))
         )
         .boxed()
+    }
+
+    /// Goes on from `first` until the channel is closed.
+    pub fn tail(&self, channel: Channel, first: Follow) -> Tail {
+        let id = TailId(self.new_number());
+        self.request(Request::OpenTail(id, channel, first));
+        Tail { io: self.clone(), id, next: None }
     }
 
     pub fn inspect(&self, channel: Channel) -> BoxFuture<'static, Outcome<Box<ChannelInfo>>> {

@@ -332,6 +332,30 @@ func (c *Commands) Fetch(call uint64, madeAt float64, timeout float64, request [
 	*c = append(*c, request...)
 }
 
+func (c *Commands) OpenTail(tail uint64, timeout float64, request []byte) {
+	c.begin(43)
+	c.putU64(tail)
+	c.putF64(timeout)
+	c.putBytes(request)
+	*c = append(*c, request...)
+}
+
+func (c *Commands) ContinueTail(tail uint64) {
+	c.begin(44)
+	c.putU64(tail)
+}
+
+func (c *Commands) CloseTail(tail uint64) {
+	c.begin(45)
+	c.putU64(tail)
+}
+
+func (c *Commands) SetFlushInterval(writer uint64, interval float64) {
+	c.begin(46)
+	c.putU64(writer)
+	c.putF64(interval)
+}
+
 // Events handles a batch. Bytes are views of the core's memory, and last until the method returns.
 type Events interface {
 	OnSent(call uint64, life uint64, seq uint64)
@@ -369,6 +393,9 @@ type Events interface {
 	OnCrowded(writer uint64)
 	OnStored(writer uint64, count uint64)
 	OnItem(life uint64, seq uint64, time uint64, round uint64, body []byte, headers []byte)
+	OnTailMessage(tail uint64, life uint64, seq uint64, time uint64, generation uint64, body []byte, headers []byte)
+	OnTailPaused(tail uint64)
+	OnTailEnded(tail uint64, error []byte)
 }
 
 func dispatch(r *reader, to Events) {
@@ -479,6 +506,15 @@ func dispatch(r *reader, to Events) {
 		case 34:
 			r.begin(41)
 			to.OnItem(r.getU64(), r.getU64(), r.getU64(), r.getU64(), r.getBytes(), r.getBytes())
+		case 35:
+			r.begin(49)
+			to.OnTailMessage(r.getU64(), r.getU64(), r.getU64(), r.getU64(), r.getU64(), r.getBytes(), r.getBytes())
+		case 36:
+			r.begin(9)
+			to.OnTailPaused(r.getU64())
+		case 37:
+			r.begin(13)
+			to.OnTailEnded(r.getU64(), r.getBytes())
 		default:
 			panic("an event's tag is unknown")
 		}

@@ -4,10 +4,9 @@ from __future__ import annotations
 
 import asyncio
 import functools
-import math
 import os
 import socket
-from collections.abc import AsyncGenerator, Callable, Generator, Iterable, Mapping
+from collections.abc import AsyncGenerator, AsyncIterator, Callable, Generator, Iterable, Mapping
 from datetime import datetime
 from typing import Any, Literal, TypeVar
 
@@ -30,6 +29,7 @@ from ._paging import paged
 from ._pool import Pool, loan_deadline
 from ._refusals import refuses_through_future
 from ._streams import Appended, Followed, Mode, Outgoing, Producer
+from ._tail import Tail
 from ._threads import callable_from_any_thread
 from ._tls import Tls, TlsOption
 from ._values import (
@@ -163,10 +163,26 @@ class Client:
         except Refused as error:
             return self._refuse_send(channel, topic, error)
 
-    def writer(self, channel: str, *, topic: str = DEFAULT, timeout: float | None = None) -> Writer:
-        """Makes a `Writer`, which streams messages without awaiting each. The timeout is for each message."""
+    def writer(
+        self,
+        channel: str,
+        *,
+        topic: str = DEFAULT,
+        timeout: float | None = None,
+        flush_interval: Duration = 0,
+    ) -> Writer:
+        """Makes a `Writer`, which streams messages without awaiting each. The timeout is for each message.
+
+        With a `flush_interval`, of 1 s at most, messages wait up to so long to leave together. The first goes
+        at once, and so does the first after a pause.
+        """
         timeout = self._engine.settings.timeout if timeout is None else limits.seconds(timeout)
-        return Writer(self._engine, limits.topic_name(topic), limits.channel_name(channel), timeout)
+        # `flush_interval` saves CPU on the nodes and in readers, which get several tokens in one push. It is
+        # off because it adds to each later token's wait. Turn it on where CPU counts for more (journal 3841).
+        if (interval_ms := limits.millis(flush_interval)) > 1000:
+            raise Refused(Code.BAD_REQUEST, "a `flush_interval` is in seconds, and can be 1 at most")
+        names = limits.topic_name(topic), limits.channel_name(channel)
+        return Writer(self._engine, *names, timeout, interval_ms / 1000)
 
     def room(
         self, channel: str, *, topic: str = DEFAULT, timeout: float | None = None
@@ -475,23 +491,14 @@ class Client:
             await_creation: Until `after` is a position in the channel, the wait is for the channel to exist.
                 If it still does not, the answer's `end` is None, where the call would otherwise be refused.
         """
-        wire = limits.call_on(channel, topic)
+        wire = streams.reading(channel, topic, after, generation, await_creation)
         # `goes_on` saves a log entry for each answer that has messages. The time saved was not measured. It
         # is off because such an answer need not reach all that was acknowledged before the call. Turn it on
         # for each call after a reader's first (journal 152).
-        # `await_creation` lets a reader start before the writer. The gain was not measured, and no journal
-        # entry is about it. It is off because a misspelt name would wait instead of being refused. Turn it on
-        # when the writer may not have begun.
         wire.follow.goes_on = limits.flag("goes_on", goes_on)
-        wire.follow.await_creation = limits.flag("await_creation", await_creation)
-        if generation is None and isinstance(after, PageStart):
-            generation = after.generation
-        if generation is not None:
-            wire.follow.generation = limits.integer("a generation", generation)
         return streams.follow(self._engine, wire, after, wait, max_bytes, timeout)
 
-    @paged
-    async def tail(
+    def tail(
         self,
         channel: str,
         after: Position | Literal["end"] | None = None,
@@ -499,29 +506,19 @@ class Client:
         generation: int | None = None,
         await_creation: bool = False,
         topic: str = DEFAULT,
-    ) -> AsyncGenerator[Iterable[Message], None]:
-        """Like `follow`, but goes on until the channel is closed. It takes no hold, and moves nothing.
+    ) -> AsyncIterator[Message]:
+        """Like `follow`, but goes on until the channel is closed, and the broker pushes each message.
 
-        If the channel was abandoned, it raises `Refused` with `CHANNEL_CLOSED` after the last message.
+        It takes no hold, and moves nothing. If the channel was abandoned, it raises `Refused` with
+        `CHANNEL_CLOSED` after the last message.
         """
-        answer = await self.follow(
-            channel, after, generation=generation, await_creation=await_creation, topic=topic
-        )
-        while True:
-            yield answer.messages
-            if answer.is_finished:
-                if answer.form.abandoned:
-                    raise Refused(Code.CHANNEL_CLOSED, "the channel was abandoned, and may be incomplete")
-                return
-            answer = await self.follow(
-                channel,
-                answer.next_after,
-                generation=answer.generation,
-                wait=math.inf,
-                goes_on=True,
-                await_creation=await_creation,
-                topic=topic,
-            )
+
+        def first_call() -> pb.Call:
+            wire = streams.reading(channel, topic, after, generation, await_creation)
+            streams.put_start(wire, after)
+            return wire
+
+        return Tail(self._engine, first_call)
 
     def inspect(
         self, channel: str, *, topic: str = DEFAULT, timeout: float | None = None

@@ -20,7 +20,7 @@ from ._failures import Failures, SendFuture
 from ._limits import seconds
 from ._streams import appended_from
 from ._turn_events import TurnEvents
-from ._values import Location, Message, Position, Stats, channel_from, held_from
+from ._values import Location, Message, Position, Stats, channel_from, held_from, in_generation
 from .history import History
 from .wire import runnel_pb2 as pb
 from .wire.codes import Code
@@ -28,6 +28,7 @@ from .wire.codes import Code
 if TYPE_CHECKING:
     from ._holding import Holding
     from ._member import Member
+    from ._tail import Tailing
 
 T = TypeVar("T")
 # A named tuple's own constructor takes twice as long.
@@ -78,6 +79,7 @@ class Engine(TurnEvents, Driver):
         self.holds: dict[int, Holding] = {}
         self.members: dict[int, Member] = {}
         self.writers: dict[int, Progress] = {}
+        self.tails: dict[int, Tailing] = {}
         # The messages of the answer that is being handled.
         self.items: list[Message] = []
         self.last_call = self.last_member = 0
@@ -192,6 +194,28 @@ class Engine(TurnEvents, Driver):
         pairs = _headers(headers) if headers else ()
         self.items.append(Message(_new_tuple(Position, (life, seq)), body, pairs, time, round))
 
+    def on_tail_message(
+        self, tail: int, life: int, seq: int, time: int, generation: int, body: bytes, headers: bytes
+    ) -> None:
+        if tailing := self.tails.get(tail):
+            position = _new_tuple(Position, (life, seq))
+            if generation:
+                position = in_generation(position, generation)
+            tailing.messages.append(Message(position, body, _headers(headers) if headers else (), time, 0))
+            tailing._wake()
+
+    def on_tail_paused(self, tail: int) -> None:
+        if tailing := self.tails.get(tail):
+            tailing.is_paused = True
+            tailing._wake()
+
+    def on_tail_ended(self, tail: int, error: bytes) -> None:
+        if tailing := self.tails.pop(tail, None):
+            cause = _refusal(error) if error else None
+            if cause is not None:
+                cause._origin = id(self)
+            tailing._end(cause)
+
     def on_crowded(self, writer: int) -> None:
         if progress := self.writers.get(writer):
             progress.is_crowded = True
@@ -284,6 +308,8 @@ class Engine(TurnEvents, Driver):
             member.end(Refused(code, message))
         for holding in list(self.holds.values()):
             holding.lose(Error(code, message))
+        for tail in list(self.tails):
+            self.on_tail_ended(tail, pb.Error(code=code.name, message=message).SerializeToString())
         for call, (future, _) in list(self._calls.items()):
             self._fail(call, (Unknown if isinstance(future, WriterFuture) else failure)(code, message))
 

@@ -46,6 +46,10 @@ _pack_refuse_put = Struct("<BQQI").pack
 _pack_await_writer = Struct("<BQQ?").pack
 _pack_release_writer = Struct("<BQ").pack
 _pack_fetch = Struct("<BQddI").pack
+_pack_open_tail = Struct("<BQdI").pack
+_pack_continue_tail = Struct("<BQ").pack
+_pack_close_tail = Struct("<BQ").pack
+_pack_set_flush_interval = Struct("<BQd").pack
 _unpack_from_sent = Struct("<BQQQ").unpack_from
 _unpack_from_done = Struct("<BQ").unpack_from
 _unpack_from_message = Struct("<BIQQQQII").unpack_from
@@ -81,6 +85,9 @@ _unpack_from_warning = Struct("<BI").unpack_from
 _unpack_from_crowded = Struct("<BQ").unpack_from
 _unpack_from_stored = Struct("<BQQ").unpack_from
 _unpack_from_item = Struct("<BQQQQII").unpack_from
+_unpack_from_tail_message = Struct("<BQQQQQII").unpack_from
+_unpack_from_tail_paused = Struct("<BQ").unpack_from
+_unpack_from_tail_ended = Struct("<BQI").unpack_from
 
 
 def send(call: int, made_at: float, timeout: float, topic: bytes, channel: bytes, body: bytes, headers: bytes) -> bytes:
@@ -264,6 +271,22 @@ def fetch(call: int, made_at: float, timeout: float, request: bytes) -> bytes:
     return _pack_fetch(42, call, made_at, timeout, len(request)) + request
 
 
+def open_tail(tail: int, timeout: float, request: bytes) -> bytes:
+    return _pack_open_tail(43, tail, timeout, len(request)) + request
+
+
+def continue_tail(tail: int) -> bytes:
+    return _pack_continue_tail(44, tail)
+
+
+def close_tail(tail: int) -> bytes:
+    return _pack_close_tail(45, tail)
+
+
+def set_flush_interval(writer: int, interval: float) -> bytes:
+    return _pack_set_flush_interval(46, writer, interval)
+
+
 class Events(Protocol):
     def on_sent(self, call: int, life: int, seq: int) -> None: ...
     def on_done(self, call: int) -> None: ...
@@ -300,6 +323,9 @@ class Events(Protocol):
     def on_crowded(self, writer: int) -> None: ...
     def on_stored(self, writer: int, count: int) -> None: ...
     def on_item(self, life: int, seq: int, time: int, round: int, body: bytes, headers: bytes) -> None: ...
+    def on_tail_message(self, tail: int, life: int, seq: int, time: int, generation: int, body: bytes, headers: bytes) -> None: ...
+    def on_tail_paused(self, tail: int) -> None: ...
+    def on_tail_ended(self, tail: int, error: bytes) -> None: ...
 
 
 def dispatch(batch: bytes, to: Events) -> None:
@@ -444,5 +470,17 @@ def dispatch(batch: bytes, to: Events) -> None:
             _, writer, count = _unpack_from_stored(batch, at)
             at += 17
             to.on_stored(writer, count)
+        elif tag == 35:
+            _, tail, life, seq, time, generation, body, headers = _unpack_from_tail_message(batch, at)
+            at += 49
+            to.on_tail_message(tail, life, seq, time, generation, batch[at : (at := at + body)], batch[at : (at := at + headers)])
+        elif tag == 36:
+            _, tail = _unpack_from_tail_paused(batch, at)
+            at += 9
+            to.on_tail_paused(tail)
+        elif tag == 37:
+            _, tail, error = _unpack_from_tail_ended(batch, at)
+            at += 13
+            to.on_tail_ended(tail, batch[at : (at := at + error)])
         else:
             raise ValueError("an event's tag is unknown")

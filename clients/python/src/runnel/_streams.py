@@ -214,6 +214,27 @@ def _short(what: str, value: bytes | str, shortest: int) -> bytes:
     return encoded
 
 
+def reading(channel: str, topic: str, after: object, generation: int | None, await_creation: bool) -> pb.Call:
+    """What the calls of a follow and a tail have in common, apart from their start."""
+    wire = limits.call_on(channel, topic)
+    # `await_creation` lets a reader start before the writer. The gain was not measured, and no journal
+    # entry is about it. It is off because a misspelt name would wait instead of being refused. Turn it on
+    # when the writer may not have begun.
+    wire.follow.await_creation = limits.flag("await_creation", await_creation)
+    if generation is None and isinstance(after, PageStart):
+        generation = after.generation
+    if generation is not None:
+        wire.follow.generation = limits.integer("a generation", generation)
+    return wire
+
+
+def put_start(wire: pb.Call, after: Position | Literal["end"] | None) -> None:
+    if after == "end":
+        wire.follow.at_end.SetInParent()
+    elif after is not None:
+        limits.put_position(wire.follow.after, after)
+
+
 def follow(
     engine: Engine,
     wire: pb.Call,
@@ -228,10 +249,7 @@ def follow(
         raise Refused(Code.BAD_REQUEST, "a follow can wait 30 s at most; use `tail` to wait for longer")
     wire.follow.wait = min(wait_ms, limits.MAX_WAIT_MS)
     wire.follow.max_bytes = limits.integer("max_bytes", max_bytes, 0, limits.MAX_UINT32)
-    if after == "end":
-        wire.follow.at_end.SetInParent()
-    elif after is not None:
-        limits.put_position(wire.follow.after, after)
+    put_start(wire, after)
     call, seconds = Call(wire, functools.partial(_followed, engine.items)), wire.follow.wait / 1000
     return engine.ask(
         call, seconds + (engine.settings.timeout if timeout is None else limits.seconds(timeout))

@@ -28,13 +28,15 @@ class Writer:
 
     __slots__ = ("_engine", "_id", "_timeout", "_progress", "_has_room")
 
-    def __init__(self, engine: Engine, topic: bytes, channel: bytes, timeout: float) -> None:
+    def __init__(self, engine: Engine, topic: bytes, channel: bytes, timeout: float, interval: float) -> None:
         self._engine, self._timeout = engine, timeout
         engine.last_call = self._id = engine.last_call + 1
         engine.writers[self._id] = self._progress = Progress()
         self._has_room: asyncio.Future[None] = engine.loop.create_future()
         self._has_room.set_result(None)
         engine.queue(records.open_writer(self._id, topic, channel), is_urgent=False)
+        if interval:
+            engine.queue(records.set_flush_interval(self._id, interval), is_urgent=False)
 
     @property
     def stored(self) -> int:

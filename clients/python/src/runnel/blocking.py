@@ -28,6 +28,7 @@ from ._spawning import (
     reporting_to_loop,
     start_loop_thread,
 )
+from ._tail import Tail
 from ._threads import Errand, is_on
 from .wire.codes import Code
 
@@ -189,12 +190,12 @@ def _wraps(
 def _iterates(
     method: Callable[Concatenate[Any, P], AsyncIterator[T]],
 ) -> Callable[Concatenate[Any, P], Iterator[T]]:
-    """Turns a method that returns a `Paged` into one that returns a plain iterator."""
+    """Turns a method that returns a `Paged` or a `Tail` into one that returns a plain iterator."""
 
     @functools.wraps(method, assigned=("__name__", "__doc__"))
     def call(self: _Wrapper[Any], /, *args: P.args, **kwargs: P.kwargs) -> Iterator[T]:
         items = method(self._inner, *args, **kwargs)
-        assert isinstance(items, Paged)
+        assert isinstance(items, Paged | Tail)
         return _Items(self, items.__anext__, items.give_back)
 
     return call

@@ -252,6 +252,25 @@ export class Commands extends Writer {
     this.putF64(17, timeout);
     this.putBytes(25, request);
   }
+  openTail(tail: number, timeout: number, request: Uint8Array | string): void {
+    this.begin(43, 21);
+    this.putU64(1, tail);
+    this.putF64(9, timeout);
+    this.putBytes(17, request);
+  }
+  continueTail(tail: number): void {
+    this.begin(44, 9);
+    this.putU64(1, tail);
+  }
+  closeTail(tail: number): void {
+    this.begin(45, 9);
+    this.putU64(1, tail);
+  }
+  setFlushInterval(writer: number, interval: number): void {
+    this.begin(46, 17);
+    this.putU64(1, writer);
+    this.putF64(9, interval);
+  }
 }
 
 /** Bytes are views of the core's memory, which last only until the handler returns. */
@@ -291,6 +310,9 @@ export interface Events {
   onCrowded(writer: number): void;
   onStored(writer: number, count: number): void;
   onItem(life: number, seq: number, time: number, round: number, body: Uint8Array, headers: Uint8Array): void;
+  onTailMessage(tail: number, life: number, seq: number, time: number, generation: number, body: Uint8Array, headers: Uint8Array): void;
+  onTailPaused(tail: number): void;
+  onTailEnded(tail: number, error: Uint8Array): void;
 }
 
 export function dispatch(batch: Reader, to: Events): void {
@@ -435,6 +457,18 @@ export function dispatch(batch: Reader, to: Events): void {
       case 34:
         batch.begin(41);
         to.onItem(batch.getU64(1), batch.getU64(9), batch.getU64(17), batch.getU64(25), batch.getBytes(33), batch.getBytes(37));
+        break;
+      case 35:
+        batch.begin(49);
+        to.onTailMessage(batch.getU64(1), batch.getU64(9), batch.getU64(17), batch.getU64(25), batch.getU64(33), batch.getBytes(41), batch.getBytes(45));
+        break;
+      case 36:
+        batch.begin(9);
+        to.onTailPaused(batch.getU64(1));
+        break;
+      case 37:
+        batch.begin(13);
+        to.onTailEnded(batch.getU64(1), batch.getBytes(9));
         break;
       default:
         throw new Error("an event's tag is unknown");

@@ -626,6 +626,7 @@ export interface Credit {
   channel: Uint8Array;
   token: bigint;
   cost: number;
+  endsFollow: bigint;
 }
 
 export interface Suspend {
@@ -849,6 +850,7 @@ export interface Follow {
   round: bigint;
   awaitCreation: boolean;
   generation?: bigint | undefined;
+  window: number;
 }
 
 export interface Followed {
@@ -857,6 +859,7 @@ export interface Followed {
   end: Position | undefined;
   form: Form | undefined;
   held: Held | undefined;
+  stands: boolean;
   generation: bigint;
 }
 
@@ -4431,7 +4434,7 @@ export const Interrupt: MessageFns<Interrupt> = {
 };
 
 function createBaseCredit(): Credit {
-  return { shard: 0, topic: new Uint8Array(0), channel: new Uint8Array(0), token: 0n, cost: 0 };
+  return { shard: 0, topic: new Uint8Array(0), channel: new Uint8Array(0), token: 0n, cost: 0, endsFollow: 0n };
 }
 
 export const Credit: MessageFns<Credit> = {
@@ -4453,6 +4456,12 @@ export const Credit: MessageFns<Credit> = {
     }
     if (message.cost !== 0) {
       writer.uint32(40).uint32(message.cost);
+    }
+    if (message.endsFollow !== 0n) {
+      if (BigInt.asUintN(64, message.endsFollow) !== message.endsFollow) {
+        throw new globalThis.Error("value provided for field message.endsFollow of type uint64 too large");
+      }
+      writer.uint32(48).uint64(message.endsFollow);
     }
     return writer;
   },
@@ -4508,6 +4517,14 @@ export const Credit: MessageFns<Credit> = {
             }
 
             message.cost = reader.uint32();
+            continue;
+          }
+          case 6: {
+            if (tag !== 48) {
+              break;
+            }
+
+            message.endsFollow = reader.uint64() as bigint;
             continue;
           }
         }
@@ -5472,6 +5489,7 @@ function createBaseFollow(): Follow {
     round: 0n,
     awaitCreation: false,
     generation: undefined,
+    window: 0,
   };
 }
 
@@ -5508,6 +5526,9 @@ export const Follow: MessageFns<Follow> = {
         throw new globalThis.Error("value provided for field message.generation of type uint64 too large");
       }
       writer.uint32(240).uint64(message.generation);
+    }
+    if (message.window !== 0) {
+      writer.uint32(56).uint32(message.window);
     }
     return writer;
   },
@@ -5589,6 +5610,14 @@ export const Follow: MessageFns<Follow> = {
             message.generation = reader.uint64() as bigint;
             continue;
           }
+          case 7: {
+            if (tag !== 56) {
+              break;
+            }
+
+            message.window = reader.uint32();
+            continue;
+          }
         }
         if ((tag & 7) === 4 || tag === 0) {
           break;
@@ -5603,7 +5632,15 @@ export const Follow: MessageFns<Follow> = {
 };
 
 function createBaseFollowed(): Followed {
-  return { messages: [], after: undefined, end: undefined, form: undefined, held: undefined, generation: 0n };
+  return {
+    messages: [],
+    after: undefined,
+    end: undefined,
+    form: undefined,
+    held: undefined,
+    stands: false,
+    generation: 0n,
+  };
 }
 
 export const Followed: MessageFns<Followed> = {
@@ -5622,6 +5659,9 @@ export const Followed: MessageFns<Followed> = {
     }
     if (message.held !== undefined) {
       Held.encode(message.held, writer.uint32(42).fork()).join();
+    }
+    if (message.stands !== false) {
+      writer.uint32(48).bool(message.stands);
     }
     if (message.generation !== 0n) {
       if (BigInt.asUintN(64, message.generation) !== message.generation) {
@@ -5683,6 +5723,14 @@ export const Followed: MessageFns<Followed> = {
             }
 
             message.held = Held.decode(reader, reader.uint32());
+            continue;
+          }
+          case 6: {
+            if (tag !== 48) {
+              break;
+            }
+
+            message.stands = reader.bool();
             continue;
           }
           case 30: {

@@ -618,8 +618,10 @@ impl Worker {
                 std::mem::take(&mut channel.uncredited),
             );
             let channel = Bytes::copy_from_slice(&name(USUAL_PREFIX, channel.key));
-            self.routing
-                .push(session, request::Kind::Credit(wire::Credit { shard, topic, channel, token, cost }));
+            self.routing.push(
+                session,
+                request::Kind::Credit(wire::Credit { shard, topic, channel, token, cost, ends_follow: 0 }),
+            );
         }
         let verdict = channel.audit.on_delivery(channel.key, &message).map(|scheduled| {
             let is_disturbed = self.disturbance.since(channel.first_shard, scheduled);

@@ -2,6 +2,7 @@
 
 mod holding;
 mod sockets;
+mod tails;
 mod turns;
 mod writers;
 
@@ -13,7 +14,7 @@ use foldhash::{HashMap, HashSet};
 use prost::Message as _;
 use runnel_client_core::{
     Access, CallId, Channel, Config, ConnectionId, Ending, HoldEvent, HoldId, Instant, Machine, MemberId,
-    Output, Pool, Secret,
+    Output, Pool, Secret, TailId,
 };
 use runnel_proto::wire::{self, call::Kind};
 use runnel_proto::{Error, Position};
@@ -46,6 +47,8 @@ pub(crate) struct Client {
     /// Those of the calls that were made by `Fetch`.
     fetches: HashSet<CallId>,
     writers: Writers,
+    /// The tails that have not ended.
+    tails: HashSet<TailId>,
     /// A run of `Cancel`s, which are carried out together because each search looks at every call.
     cancelled: BTreeSet<CallId>,
     /// The holds that the host knows of, which leaves out the loans that it has not taken.
@@ -123,6 +126,7 @@ impl Client {
             calls: HashMap::default(),
             fetches: HashSet::default(),
             writers: Writers::default(),
+            tails: HashSet::default(),
             cancelled: BTreeSet::new(),
             holds: HashMap::default(),
             readable: Vec::new(),
@@ -173,10 +177,14 @@ impl Client {
             }
             Command::Hasten { hold } => self.machine.hasten_commits(now, HoldId(hold)),
             Command::OpenWriter { .. }
+            | Command::SetFlushInterval { .. }
             | Command::Put { .. }
             | Command::RefusePut { .. }
             | Command::AwaitWriter { .. }
             | Command::ReleaseWriter { .. } => self.carry_out_for_writer(command, events)?,
+            Command::OpenTail { tail, timeout, request } => self.open_tail(TailId(tail), timeout, request)?,
+            Command::ContinueTail { tail } => self.continue_tail(TailId(tail)),
+            Command::CloseTail { tail } => self.close_tail(TailId(tail)),
             Command::Fetch { call, made_at, timeout, request } => {
                 self.fetches.insert(CallId(call));
                 self.call(Caller { call, made_at, timeout }, None, wire::Call::decode(request)?, events)?;
@@ -513,6 +521,7 @@ impl Client {
             match output {
                 Output::Ended(id, ending) => self.end_call(id, ending, events),
                 Output::Readable(id) => self.readable.push(id),
+                Output::Tailed(id) => self.report_tail(id, events),
                 Output::Transmit(id) => self.sockets.set_pending(id),
                 Output::Connect { connection, address } => self.sockets.connect(connection, &address, events),
                 Output::Disconnect(id) => self.sockets.disconnect(id, events),

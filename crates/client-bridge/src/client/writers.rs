@@ -39,6 +39,9 @@ impl Client {
                     self.writers.recorded.insert(id, call);
                 }
             }
+            Command::SetFlushInterval { writer, interval } => {
+                self.machine.set_flush_interval(self.now, WriterId(writer), span(interval))
+            }
             Command::Put { call, made_at, timeout, writer, body, headers } => {
                 let (id, writer, at) = (CallId(call), WriterId(writer), self.clock.moment(made_at));
                 let send = wire::Send { body: copy(body), headers: translate::headers(headers)? };

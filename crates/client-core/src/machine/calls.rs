@@ -10,7 +10,7 @@ use runnel_proto::limits::MAX_WAIT;
 use runnel_proto::wire::{self, answer, call::Kind};
 use runnel_proto::{Code, Error, ShardId};
 
-use super::writers::Writing;
+use super::writers::{Departure, Writing};
 use super::{Machine, Phase};
 use crate::agenda::{CallId, CallNumber, Ending, MemberId, Output, Timer};
 use crate::call::{self, Call, Caller};
@@ -154,12 +154,12 @@ impl Machine {
             }
             None => (call.is_detach() || call.is_release()) && self.phase == Phase::Running,
         };
-        let haste = match call.caller {
-            Some(caller) if call.writer.is_some() && caller.deadline > now + DISTANT_DEADLINE => {
-                self.writers.haste(now)
+        let departure = match (call.caller, call.writer) {
+            (Some(caller), Some(writer)) if caller.deadline > now + DISTANT_DEADLINE => {
+                self.writers.departure(writer, now, caller.deadline - DISTANT_DEADLINE)
             }
-            _ if can_linger => Haste::By(now + LINGER),
-            _ => Haste::Now,
+            _ if can_linger => Departure::Enlisted(Haste::By(now + LINGER)),
+            _ => Departure::Enlisted(Haste::Now),
         };
         call.wire.shard = shard.0;
         call.wire.salt = self.salt.stir(now) as u32;
@@ -169,10 +169,16 @@ impl Machine {
             call.wire.previous = self.pipelines.assign_number(&call, shard, session.next_number());
         }
         let call = session.push(call);
+        if let Some(tail) = call.tail().and_then(|id| self.tails.get_mut(&id)) {
+            tail.note_number(CallNumber(call.wire.number));
+        }
         if call.caller.is_some_and(|caller| caller.deadline < now + DISTANT_DEADLINE) {
             call.set_timer(&mut self.agenda);
         }
-        self.enlist(shard, haste);
+        match departure {
+            Departure::Enlisted(haste) => self.enlist(shard, haste),
+            Departure::Gathered(until) => self.agenda.set(until, Timer::Gathered(shard)),
+        }
         self.seek_if_idle(now, shard);
     }
 
@@ -189,6 +195,12 @@ impl Machine {
 
     pub(super) fn handle_answer(&mut self, now: Instant, answer: wire::Answer) {
         let (shard, number) = (ShardId(answer.shard), CallNumber(answer.number));
+        let answer = match answer.kind {
+            Some(answer::Kind::Followed(page)) if page.stands => {
+                return self.handle_push(now, shard, number, page);
+            }
+            _ => answer,
+        };
         let Some(mut call) = self.withdraw(shard, number) else {
             if let Some(attach) = self.session(shard).abandoned.remove(&number)
                 && let Some(answer::Kind::Held(held)) = answer.kind
@@ -201,6 +213,7 @@ impl Machine {
         };
         if let Some(answer::Kind::Followed(followed)) = &answer.kind
             && self.phase == Phase::Running
+            && !call.is_for_tail
             && call.wait_at_end(now, followed)
         {
             return self.route(now, call);
@@ -249,6 +262,9 @@ impl Machine {
             // The shard keeps the token until it is detached, so the machine goes on trying by itself.
             let for_caller = Call::new(detach.wire.clone(), detach.caller.take());
             return self.fail(&for_caller, Failure::Unknown(Code::Deadline.into()));
+        }
+        if self.prolong_tail(now, shard, number) {
+            return;
         }
         let Some(call) = self.split_off_first_caller(shard, number).or_else(|| self.withdraw(shard, number))
         else {
@@ -327,6 +343,9 @@ impl Machine {
         self.queued.bytes -= call.bytes();
         if let Some(writer) = call.writer {
             return self.end_write(writer, caller.id, call.bytes(), ending);
+        }
+        if let Some(tail) = call.tail() {
+            return self.end_tail_call(tail, ending);
         }
         for &next in &call.merged {
             self.agenda.emit(Output::Ended(caller.id, ending.clone()));

@@ -3,7 +3,7 @@
 //! Its other methods are grouped by what they concern: `transport` turns bytes into events and requests
 //! into bytes, `routing` keeps each session open at its shard's leader, `calls` sees each call to its
 //! one ending, `sends` keeps each channel's sends in order, `room` has senders wait, `writers` streams sends,
-//! `holds` looks after deliveries, `merging` after commits, `pools` after members and their loans, and `bearer` after
+//! `tails` streams reads, `holds` looks after deliveries, `merging` after commits, `pools` after members and their loans, and `bearer` after
 //! the access token. `hosts` has what only drivers in other languages need.
 
 mod bearer;
@@ -17,6 +17,7 @@ mod room;
 mod routing;
 mod sends;
 mod splits;
+mod tails;
 mod transport;
 mod writers;
 
@@ -30,9 +31,11 @@ use slab::Slab;
 
 use self::bearer::Bearer;
 use self::room::RoomWaiter;
+use self::tails::Tail;
+pub use self::tails::TailEvent;
 pub use self::writers::Until;
 use self::writers::Writers;
-use super::agenda::{Agenda, CallId, HoldId, MemberId, Output, Timer};
+use super::agenda::{Agenda, CallId, HoldId, MemberId, Output, TailId, Timer};
 use super::call::Call;
 use super::commits::Commits;
 use super::config::Config;
@@ -134,6 +137,8 @@ pub struct Machine {
     room_waiters: BTreeMap<CallId, RoomWaiter>,
     has_room_timer: bool,
     writers: Writers,
+    /// Nothing iterates over the table.
+    tails: foldhash::HashMap<TailId, Tail>,
     commits: Commits,
     last_call: u64,
     queued: Queued,
@@ -180,6 +185,7 @@ impl Machine {
             room_waiters: BTreeMap::new(),
             has_room_timer: false,
             writers: Writers::default(),
+            tails: foldhash::HashMap::default(),
             commits: Commits::default(),
             last_call: 0,
             queued: Queued::default(),
@@ -235,6 +241,7 @@ impl Machine {
                         connection.hasten(Haste::Now, &mut self.agenda);
                     }
                 }
+                Timer::Gathered(shard) => self.enlist(shard, Haste::Now),
                 Timer::Commit(hold) => self.finish_merging(now, hold),
                 Timer::Reconnect(node) => self.connect_now(node),
                 Timer::Seek(shard) => self.seek_again(now, shard),
@@ -267,6 +274,9 @@ impl Machine {
             }
             for shard in self.shards_where(Session::has_calls) {
                 self.give_up_where(shard, Code::Closed, Call::is_waiting);
+                if self.writers.has_intervals() {
+                    self.enlist(shard, Haste::Now);
+                }
             }
         }
     }

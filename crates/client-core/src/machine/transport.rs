@@ -12,7 +12,7 @@ use runnel_proto::{Code, Error, NodeId, ShardId, frame};
 
 use super::Machine;
 use super::routing::REMOVED;
-use crate::agenda::{ConnectionId, MemberId, Timer};
+use crate::agenda::{CallNumber, ConnectionId, MemberId, Timer};
 use crate::connection::{Haste, Outlet, Target};
 use crate::message::Message;
 use crate::session::{Session, State};
@@ -154,6 +154,11 @@ impl Machine {
             else {
                 return false;
             };
+            if let Some(CallNumber(ends_follow)) = session.called_off.pop() {
+                let credit = wire::Credit { shard: shard.0, ends_follow, ..wire::Credit::default() };
+                outlet.put(request::Kind::Credit(credit));
+                return true;
+            }
             while let Some(token) = session.credits.pop_front() {
                 let hold =
                     session.holds.find(token, &self.holds).map(|hold| &mut self.holds[hold.0 as usize]);

@@ -5,6 +5,7 @@
 //! hears of the failure once all the writer's sends have ended, since only then is it known which was the first.
 
 use std::collections::hash_map::Entry;
+use std::time::Duration;
 
 use bytes::Bytes;
 use foldhash::HashMap;
@@ -24,6 +25,17 @@ use crate::time::Instant;
 const MAX_UNANSWERED: usize = 1_024;
 const MAX_UNANSWERED_BYTES: usize = 4 << 20;
 
+/// A longer flush interval counts as this.
+const MAX_FLUSH_INTERVAL: Duration = Duration::from_secs(1);
+
+/// When a new call is to leave.
+pub(super) enum Departure {
+    /// With anything else that leaves on its connection.
+    Enlisted(Haste),
+    /// At this time, unless a later call to the same shard leaves sooner.
+    Gathered(Instant),
+}
+
 /// What an application waits for in [`Machine::await_writer`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Until {
@@ -41,12 +53,34 @@ pub(super) struct Writers {
     unsettled: Vec<WriterId>,
     /// When the latest of the writers' messages was to leave.
     departure: Option<Instant>,
+    /// All flush intervals count from this, so that the writers with the same one share their packets.
+    origin: Option<Instant>,
 }
 
 impl Writers {
+    /// Whether any writer has been given a flush interval.
+    pub fn has_intervals(&self) -> bool {
+        self.origin.is_some()
+    }
+
+    /// With a flush interval, a writer's first message leaves at once, and so does the first after a pause of that length.
+    /// The others wait for the interval's end, but not beyond `latest`.
+    pub fn departure(&mut self, id: WriterId, now: Instant, latest: Instant) -> Departure {
+        let gathering =
+            self.origin.and_then(|origin| Some((origin, self.by_id.get_mut(&id)?.gathering.as_mut()?)));
+        let Some((origin, Gathering { interval, written_at })) = gathering else {
+            return Departure::Enlisted(self.haste(now));
+        };
+        if written_at.replace(now).is_none_or(|last| now >= last + *interval) {
+            return Departure::Enlisted(Haste::Now);
+        }
+        let passed = now.saturating_duration_since(origin).as_nanos() % interval.as_nanos();
+        Departure::Gathered(latest.min(now + (*interval - Duration::from_nanos(passed as u64))))
+    }
+
     /// A message leaves at once if the writers have been quiet, and otherwise with the others of its 5 ms. A write,
     /// and the wake-ups for its answers and deliveries, cost as much as tens of messages.
-    pub fn haste(&mut self, now: Instant) -> Haste {
+    fn haste(&mut self, now: Instant) -> Haste {
         let next = self.departure.map_or(now, |last| if now < last { last } else { now.max(last + LINGER) });
         self.departure = Some(next);
         if next == now { Haste::Now } else { Haste::By(next) }
@@ -54,8 +88,15 @@ impl Writers {
 }
 
 #[derive(Debug)]
+struct Gathering {
+    interval: Duration,
+    written_at: Option<Instant>,
+}
+
+#[derive(Debug)]
 struct Writer {
     channel: Channel,
+    gathering: Option<Gathering>,
     unanswered: usize,
     unanswered_bytes: usize,
     stored: u64,
@@ -84,6 +125,7 @@ impl Machine {
         let id = WriterId(self.new_call_id().0);
         let writer = Writer {
             channel,
+            gathering: None,
             unanswered: 0,
             unanswered_bytes: 0,
             stored: 0,
@@ -96,6 +138,16 @@ impl Machine {
         };
         self.writers.by_id.insert(id, writer);
         id
+    }
+
+    /// Has a writer's messages wait up to `interval`, and 1 s at most, to leave together. Its first does not wait.
+    ///
+    /// Readers then get several tokens in one push, which saves the nodes and a relay much of their cost for each. It is
+    /// off because later tokens wait half the interval on average. Turn it on where CPU counts for more (journal 3841).
+    pub fn set_flush_interval(&mut self, now: Instant, id: WriterId, interval: Duration) {
+        self.writers.origin.get_or_insert(now);
+        let interval = interval.min(MAX_FLUSH_INTERVAL);
+        self.writer(id).gathering = (!interval.is_zero()).then_some(Gathering { interval, written_at: None });
     }
 
     /// Sends a message, unless the writer has failed. Follow one or a few of these with [`must_wait`](Self::must_wait).

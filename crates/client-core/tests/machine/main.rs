@@ -15,4 +15,5 @@ mod routing;
 mod sends;
 mod splits;
 mod stage;
+mod tails;
 mod writers;

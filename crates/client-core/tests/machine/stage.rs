@@ -325,6 +325,7 @@ impl Stage {
                 }
                 Output::Readable(hold) => self.readable.push(hold),
                 Output::Lent(member) => self.lent.push(member),
+                Output::Tailed(_) => {}
                 Output::Closed => self.is_closed = true,
                 Output::TokenWanted => {
                     let token = if self.strict.is_empty() { "good" } else { "expired" };

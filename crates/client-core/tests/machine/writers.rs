@@ -177,3 +177,35 @@ fn seeing_an_unknown_outcome_frees_the_channel_of_a_refusal_behind_it() {
     let next = stage.send("b");
     assert_eq!([flush, next].map(|call| stage.outcome(call)), ["unknown DEADLINE", "waiting"]);
 }
+
+#[test]
+fn with_a_flush_interval_the_first_message_goes_at_once_and_the_next_ones_together() {
+    let (mut stage, writer) = writing(config());
+    stage.machine.set_flush_interval(stage.now, writer, Duration::from_millis(100));
+    let mut sent_after = |bodies: &[&str], millis| {
+        write_now(&mut stage, writer, bodies);
+        stage.wait(millis);
+        stage.calls().len()
+    };
+    assert_eq!([sent_after(&["a"], 0), sent_after(&["b"], 50), sent_after(&["c"], 49)], [1, 0, 0]);
+    assert_eq!([sent_after(&[], 1), sent_after(&[], 100), sent_after(&["after a pause"], 0)], [2, 0, 1]);
+}
+
+#[test]
+fn a_flush_a_later_call_and_closing_do_not_wait_for_the_flush_interval() {
+    let acts: [fn(&mut Stage, WriterId); 3] = [
+        |stage, writer| _ = wait(stage, writer, Until::Stored),
+        |stage, _| _ = stage.send("later"),
+        |stage, _| stage.machine.close(stage.now, stage.deadline()),
+    ];
+    for act in acts {
+        let (mut stage, writer) = writing(config());
+        stage.machine.set_flush_interval(stage.now, writer, Duration::from_secs(1));
+        write_now(&mut stage, writer, &["a"]);
+        write_now(&mut stage, writer, &["b"]);
+        assert_eq!(stage.calls().len(), 1);
+        act(&mut stage, writer);
+        stage.settle();
+        assert_eq!(stage.calls()[0].number, 3);
+    }
+}

@@ -25,6 +25,7 @@ use super::pending::{CLUSTER, Check, DONE, FOLLOWED, Finish, PAUSED, Pending};
 use super::pool::Worker;
 use super::provider::Provider;
 use super::shared::Shared;
+use super::tail::Tail;
 use super::writer::Writer;
 use crate::protocol::{
     Access, Channel, Config, Location, Machine, Operation, Page, Pool, Reply, Secret, Start, Stats,
@@ -306,6 +307,13 @@ impl Client {
     pub fn follow(&self, channel: impl Into<Channel>, follow: Follow) -> Pending<Followed> {
         let patience = self.patience.after(follow.wait);
         Pending::call(&self.handle, patience, FOLLOWED, Operation::Follow(channel.into(), follow))
+    }
+
+    /// Like [`follow`](Self::follow), but goes on until the channel is closed, and the broker pushes each message.
+    ///
+    /// `first` is the first call. Without a `wait`, it fails within the client's deadline if no node is reached.
+    pub fn tail(&self, channel: impl Into<Channel>, first: Follow) -> Tail {
+        Tail::open(&self.handle, self.patience, channel.into(), first)
     }
 
     /// Like [`attach`](Self::attach), but the hold belongs to no client. It lasts until it has gone unused for

@@ -140,6 +140,10 @@ impl State {
                 self.waiters.lent(member, woken);
                 false
             }
+            Output::Tailed(tail) => {
+                woken.extend(self.waiters.tails.remove(&tail));
+                false
+            }
             Output::Ended(call, ending) => {
                 if let Some(unwanted) = self.waiters.end(call, ending, woken) {
                     self.discard(call, unwanted);

@@ -10,7 +10,7 @@ use foldhash::HashMap;
 
 use super::clock::Patience;
 use super::pending::Check;
-use crate::protocol::{CallId, Ending, HoldId, MemberId};
+use crate::protocol::{CallId, Ending, HoldId, MemberId, TailId};
 
 /// Room in the inbox beyond this is given back once a burst has passed.
 const SPARE_ENTRIES: usize = 256;
@@ -62,6 +62,7 @@ pub(super) struct Waiters {
     calls: HashMap<CallId, Waiter>,
     /// Indexed by `HoldId`.
     readers: Vec<Reader>,
+    pub tails: HashMap<TailId, Waker>,
     members: BTreeMap<MemberId, Waker>,
     tagged_members: BTreeMap<MemberId, Tagged>,
     inbox: VecDeque<Entry>,

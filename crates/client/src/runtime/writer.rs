@@ -1,11 +1,13 @@
 //! The application's side of a writer.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use runnel_proto::Position;
 use runnel_proto::wire::Header;
 
 use super::client::SENT;
-use super::clock::Patience;
+use super::clock::{Patience, now};
 use super::handle::Handle;
 use super::pending::{DONE, Finish, Pending};
 use crate::protocol::{Channel, Outcome, Until, WriterId};
@@ -36,6 +38,14 @@ pub struct Writer {
 impl Writer {
     pub(super) fn new(handle: Handle, patience: Patience, channel: Channel) -> Writer {
         Writer { id: handle.turn(|state| state.machine.open_writer(channel)), handle, patience }
+    }
+
+    /// Has messages wait up to `interval`, and 1 s at most, so that several leave and reach their readers together.
+    /// The first goes at once, and so does the first after a pause. That saves CPU on the nodes and in readers, and
+    /// is off because it adds to the other messages' waits (journal 3841).
+    pub fn flush_interval(self, interval: Duration) -> Writer {
+        self.handle.turn(|state| state.machine.set_flush_interval(now(), self.id, interval));
+        self
     }
 
     /// Sends a message. The future waits only until there is room for the next, which is usually at once.

@@ -46,40 +46,42 @@ pub async fn tail(args: Tail, connection: &Connection) -> Result<()> {
 async fn watch(client: &Client, args: &Tail, connection: &Connection) -> Result<()> {
     let channel = args.named.channel();
     let mut after = position_before(client, &channel, Start::Last(args.last)).await?;
-    let (mut printed, mut generation) = (0, Some(ANY_GENERATION));
-    loop {
-        let start = Some(FollowStart::After(after));
-        let follow = Follow { start, generation, wait: MAX_WAIT, goes_on: true, ..Follow::default() };
-        let followed = match client.follow(&channel, follow).await {
-            Ok(followed) => followed,
+    let tail_after = |after| {
+        let (start, generation) = (Some(FollowStart::After(after)), Some(ANY_GENERATION));
+        client
+            .tail(&channel, Follow { start, generation, wait: MAX_WAIT, goes_on: true, ..Follow::default() })
+    };
+    let (mut tail, mut left) = (tail_after(after), args.limit.unwrap_or(u64::MAX));
+    while left > 0 {
+        let page = match tail.next_page().await {
+            Ok(Some(page)) => page,
+            Ok(None) => break,
             Err(failure) if has_life_ended(client, &channel, after, &failure).await? => {
                 note!("The channel has been deleted or has expired.");
-                (after, generation) =
-                    (position_before(client, &channel, Start::Oldest).await?, Some(ANY_GENERATION));
+                after = position_before(client, &channel, Start::Oldest).await?;
+                tail = tail_after(after);
                 continue;
             }
             Err(failure) => return Err(failure.into()),
         };
-        generation = Some(followed.generation);
-        for message in followed.messages {
+        let (is_abandoned, mut lines) = (page.is_abandoned(), Vec::new());
+        for message in page.messages.into_iter().take(left.try_into().unwrap_or(usize::MAX)) {
             after = message.position.unwrap_or_default();
             let (time, body, headers) = (message.time, message.body, message.headers);
-            let line =
-                render(&Message { position: after, time, body, headers, round: 0 }, args.raw, connection);
-            // The write has a thread of its own, so that Ctrl-C works while the reader is stuck.
-            tokio::task::spawn_blocking(move || output::write(&line)).await??;
-            printed += 1;
-            if args.limit == Some(printed) {
-                return Ok(());
-            }
+            lines.extend(render(
+                &Message { position: after, time, body, headers, round: 0 },
+                args.raw,
+                connection,
+            ));
+            left -= 1;
         }
-        if let Some(form) = followed.form.filter(|form| form.closed && followed.end == Some(after)) {
-            if form.abandoned {
-                note_abandonment();
-            }
-            return Ok(());
+        // The write has a thread of its own, so that Ctrl-C works while the reader is stuck.
+        tokio::task::spawn_blocking(move || output::write(&lines)).await??;
+        if is_abandoned && left > 0 {
+            note_abandonment();
         }
     }
+    Ok(())
 }
 
 /// Returns the position just before the first message to print. If the channel does not exist, this waits for it and

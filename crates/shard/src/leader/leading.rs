@@ -139,10 +139,13 @@ impl Leading<'_> {
 
 /// The inputs that concern only one part.
 impl Leading<'_> {
-    /// A holder has room for more messages.
+    /// A holder has room for more messages, or a standing follow for none.
     #[inline]
     pub fn credit(&mut self, connection: ConnectionId, credit: &Credit) {
-        self.parts.holds.credit(connection, credit, &mut self.cx);
+        match credit.ends_follow {
+            0 => self.parts.holds.credit(connection, credit, &mut self.cx),
+            number => self.parts.follows.call_off(connection, number, &mut self.cx),
+        }
     }
 
     /// A hold's turn has come in its connection's ready set.

@@ -190,7 +190,15 @@ impl Audit {
         }
         match &answer {
             answer::Kind::Followed(followed) => {
-                followed.messages.iter().for_each(|read| self.copies.assert_message(read))
+                followed.messages.iter().for_each(|read| self.copies.assert_message(read));
+                // Each further answer is judged as that of a follow which goes on from this one.
+                if let (true, Some(call::Kind::Follow(mut follow))) = (followed.stands, call.kind.clone()) {
+                    assert!(followed.cost() < follow.window, "a follow stands beyond its window: {call:?}");
+                    follow.go_on_from(followed);
+                    let rest = Call { kind: Some(call::Kind::Follow(follow)), ..call.clone() };
+                    self.calls.insert((connection, shard, number), (rest, asked_at));
+                    coverage.add("tail", "pushed to", 1);
+                }
             }
             answer::Kind::Held(held) => {
                 self.offers.leases.extend(

@@ -142,6 +142,10 @@ impl Judge<'_> {
             next = next.next();
             assert_eq!(message.position, Some(next), "a follow has a gap or a repeat\n{exchange:?}");
             assert!(follow.max_bytes == 0 || cost < follow.max_bytes, "a follow got too much\n{exchange:?}");
+            assert!(
+                follow.window == 0 || cost < follow.window,
+                "a follow got more than its window\n{exchange:?}"
+            );
             cost += window_cost(&message.body, &message.headers);
             self.message(name, message);
         }

@@ -38,6 +38,9 @@ impl World {
         let operation = operation(subject.to_channel(group));
         let lines = record::asked(&operation, group);
         assert!(lines.is_some() || !subject.is_recorded(), "a history has no line for {operation:?}");
+        if self.setup.has_tails && matches!(operation, Operation::Send(..) | Operation::Append(..)) {
+            self.maybe_tail(client, subject);
+        }
         let wait = match operation {
             Operation::Follow(_, follow) | Operation::Leased(.., LeaseOperation::Follow(follow)) => {
                 follow.wait

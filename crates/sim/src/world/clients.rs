@@ -215,6 +215,7 @@ impl World {
                     }
                 }
                 Output::Lent(member) => self.borrow_soon(id, Some(member)),
+                Output::Tailed(tail) => self.take_from_tail_soon(super::tails::Reader(id, tail)),
                 Output::Closed | Output::TokenWanted => {}
             }
         }

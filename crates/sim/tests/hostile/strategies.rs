@@ -53,6 +53,7 @@ fn follow() -> impl Strategy<Value = wire::Follow> {
     (option::weighted(0.8, start), small_number(), small_number(), any::<[bool; 2]>(), number())
         .prop_map(|(start, wait, max_bytes, [goes_on, await_creation], round)| wire::Follow {
             generation: (round % 2 == 1).then_some(round / 2),
+            window: if wait % 2 == 1 { round as u32 } else { 0 },
             start,
             wait,
             max_bytes,
@@ -179,7 +180,14 @@ prop_compose! {
 pub fn request() -> impl Strategy<Value = request::Kind> {
     use request::Kind;
     let credit = (label(), channel(), number(), small_number()).prop_map(|(topic, channel, token, cost)| {
-        Kind::Credit(wire::Credit { shard: SHARD, topic: topic.into(), channel, token, cost })
+        Kind::Credit(wire::Credit {
+            shard: SHARD,
+            topic: topic.into(),
+            channel,
+            token,
+            cost,
+            ends_follow: if cost % 4 == 1 { token } else { 0 },
+        })
     });
     let open = (small_number(), prop_oneof![Just(0), number()], number(), small_number()).prop_map(
         |(shard, term, attempt, holds)| {

@@ -6,7 +6,7 @@ use runnel_sim::{
     AIMED_DAMAGE, Allowance, CHANGING, COLD, CROWDED, CROWDED_STORMS, DAMAGED_AGAIN, DAMAGING, DRIFTING,
     EFFECTS, ERASING, GRAY, LAST_COPIES, LASTING, LEAPING, LEAPS_AND_RESTARTS, LOW_LIMITS, MANY_BAD_DISKS,
     MORE_LASTING, ONE_WORKER, OVERLAPPING, POOLED, RESTORING, SECOND_FAULTS, SLOW_LINKS, SPLITTING, STRAINED,
-    STREAMING, UNREACHABLE, UPGRADING, simulate, simulate_all, simulate_lasting,
+    STREAMING, TAILING, UNREACHABLE, UPGRADING, simulate, simulate_all, simulate_lasting,
 };
 
 /// Each of these once failed, but takes another course now and no longer meets its bug. Journal entry 188 names the
@@ -134,39 +134,64 @@ fn seeds_with_two_releases_keep_every_promise_and_end_their_upgrade() {
     }
 }
 
+/// The first seed of each family, and of each thing that can be added to one.
+const FAMILIES: [u64; 28] = [
+    0,
+    CHANGING,
+    POOLED,
+    RESTORING,
+    STREAMING,
+    CROWDED,
+    SECOND_FAULTS,
+    SLOW_LINKS,
+    LEAPING,
+    LASTING,
+    DAMAGING,
+    LAST_COPIES,
+    UNREACHABLE,
+    DRIFTING,
+    OVERLAPPING,
+    CROWDED_STORMS,
+    MORE_LASTING,
+    LEAPS_AND_RESTARTS,
+    DAMAGED_AGAIN,
+    MANY_BAD_DISKS,
+    LOW_LIMITS,
+    AIMED_DAMAGE,
+    ERASING,
+    GRAY,
+    EFFECTS,
+    SPLITTING,
+    COLD,
+    UPGRADING,
+];
+
+/// This seed has round trips of 796 ms, which is beyond the assumption about clocks, while one clock is 3,924 ms ahead.
+/// A `read` since a time then begins 3.6 s early. Journal 3840 has the trace.
+const TAILS_OVER_VERY_SLOW_LINKS: u64 = TAILING + MORE_LASTING + 1;
+
+#[test]
+fn tails_over_very_slow_links_keep_every_promise_with_times_that_are_right_to_the_worst_clock() {
+    simulate_lasting(TAILS_OVER_VERY_SLOW_LINKS, Some(Allowance::TimeError(Duration::from_millis(3_924))));
+}
+
+#[test]
+fn tails_keep_every_promise_in_every_family_of_faults() {
+    let crossed =
+        [0, SPLITTING, COLD, COLD + SPLITTING, UPGRADING].map(|cross| (cross + STREAMING + 100, 16));
+    let all = FAMILIES.map(|family| (family, 6)).into_iter().chain(crossed);
+    let seeds = all.flat_map(|(first, count)| TAILING + first..TAILING + first + count);
+    let seeds = seeds.filter(|&seed| seed != TAILS_OVER_VERY_SLOW_LINKS).map(|seed| seed..seed + 1);
+    let campaign = simulate_all(&Vec::from_iter(seeds));
+    assert!(campaign.failures.is_empty(), "{:#?}", campaign.failures);
+    for branch in ["tail: pushed to", "tail: goes on with another call", "tail: page in the history"] {
+        assert!(campaign.coverage.count(branch) > 0, "{branch}");
+    }
+}
+
 #[test]
 fn seeds_of_every_family_keep_every_promise_while_background_work_yields() {
-    let families = [
-        0,
-        CHANGING,
-        POOLED,
-        RESTORING,
-        STREAMING,
-        CROWDED,
-        SECOND_FAULTS,
-        SLOW_LINKS,
-        LEAPING,
-        LASTING,
-        DAMAGING,
-        LAST_COPIES,
-        UNREACHABLE,
-        DRIFTING,
-        OVERLAPPING,
-        CROWDED_STORMS,
-        MORE_LASTING,
-        LEAPS_AND_RESTARTS,
-        DAMAGED_AGAIN,
-        MANY_BAD_DISKS,
-        LOW_LIMITS,
-        AIMED_DAMAGE,
-        ERASING,
-        GRAY,
-        EFFECTS,
-        SPLITTING,
-        COLD,
-        UPGRADING,
-    ];
-    let campaign = simulate_all(&families.map(|first| STRAINED + first..STRAINED + first + 6));
+    let campaign = simulate_all(&FAMILIES.map(|first| STRAINED + first..STRAINED + first + 6));
     assert!(campaign.failures.is_empty(), "{:#?}", campaign.failures);
     assert!(campaign.coverage.count("budget: rests") > 0);
 }

@@ -491,3 +491,78 @@ fn a_suspended_lease_that_commits_the_last_message_is_told_when_the_writer_falls
         assert!(followed(world.outcome(read)).form.unwrap().abandoned);
     });
 }
+
+fn follows(world: &World) -> u64 {
+    [A, B, C].iter().filter_map(|&node| world.status(node)).map(|status| status.counters["follows"]).sum()
+}
+
+#[test]
+fn a_tail_gets_each_message_once_and_promptly_while_its_leaders_are_deposed() {
+    for window in [0, 500] {
+        play(|world, [reader, writer], first| {
+            let tail = world.open_tail(reader, &feed(), Follow { window, ..Follow::default() });
+            let mut all = vec![first];
+            for is_deposed in [false, true, false] {
+                if is_deposed {
+                    depose(world, reader, writer);
+                }
+                all.extend((0..10).map(|_| sent(world, writer)).collect::<Vec<_>>());
+                if is_deposed {
+                    world.run_for(seconds(2));
+                    world.unstall(reader);
+                }
+                world.run_until("it has them all", seconds(5), |world| world.tail(tail).taken == all);
+            }
+            world.close_tail(tail);
+        });
+    }
+}
+
+#[test]
+fn a_closed_tail_leaves_no_follow_on_the_leader() {
+    play(|world, [reader, _], _| {
+        let tail = world.open_tail(reader, &feed(), Follow { wait: 30_000, ..Follow::default() });
+        world.run_for(seconds(1));
+        assert_eq!(follows(world), 1);
+        world.close_tail(tail);
+        world.run_until("the follow is dropped", seconds(1), |world| follows(world) == 0);
+    });
+}
+
+#[test]
+fn a_tail_ends_with_its_channel_s_closure_or_deletion() {
+    let close = |feed| {
+        let form = Some(Form { closed: true, ..Form::default() });
+        Operation::Append(feed, Append { form, ..Append::default() }.into())
+    };
+    let delete = |channel| Operation::Delete { channel, force: true };
+    let ends: [(fn(_) -> _, _); 2] = [(close, Ok(())), (delete, Err(Code::NoSuchChannel))];
+    for (end, expected) in ends {
+        play(|world, [reader, writer], first| {
+            let tail = world.open_tail(reader, &feed(), Follow::default());
+            let second = sent(world, writer);
+            world.run_for(seconds(1));
+            world.call(writer, &feed(), None, end);
+            world.run_until("it ends", seconds(1), |world| world.tail(tail).ended.is_some());
+            assert_eq!(
+                (world.tail(tail).ended, &world.tail(tail).taken[..]),
+                (Some(expected), &[first, second][..])
+            );
+        });
+    }
+}
+
+#[test]
+fn a_frozen_reader_is_pushed_its_window_and_no_more() {
+    play(|world, [reader, writer], first| {
+        let tail =
+            world.open_tail(reader, &feed(), Follow { window: 1_000, wait: 30_000, ..Follow::default() });
+        world.run_for(seconds(1));
+        world.freeze(reader);
+        let all = Vec::from_iter([first].into_iter().chain((0..20).map(|_| sent(world, writer))));
+        assert_eq!(follows(world), 0);
+        world.thaw(reader);
+        world.run_until("it has them all", seconds(5), |world| world.tail(tail).taken == all);
+        world.close_tail(tail);
+    });
+}

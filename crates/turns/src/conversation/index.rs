@@ -28,7 +28,7 @@ use serde::{Deserialize, Serialize};
 
 use super::removal::delete_channel;
 use super::writes::MAX_RACES;
-use super::{Conversation, GONE, Want, next_after};
+use super::{Conversation, GONE, Want};
 use crate::io::{outgoing, refused, unless};
 use crate::json::{Fields, Object, encode};
 use crate::patience::{Patience, is_setback};
@@ -252,7 +252,7 @@ async fn read(topic: &Topic, folder: &str) -> Outcome<Index> {
                 index.note(leaf, Position::new(life, seq), recency.unwrap_or((message.time, own)));
             }
         }
-        (index.end, index.generation) = (Some(next_after(&page)), Some(page.generation));
+        (index.end, index.generation) = (Some(page.next_after()), Some(page.generation));
         if index.end >= page.end {
             return Ok(index);
         }

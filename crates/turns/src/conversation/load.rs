@@ -11,7 +11,7 @@ use runnel_proto::{Code, Position};
 
 use super::index::AT_ONCE;
 use super::view::Cursor;
-use super::{Conversation, GONE, next_after};
+use super::{Conversation, GONE};
 use crate::io::refused;
 use crate::json::{Fields, Object};
 use crate::topic::Topic;
@@ -132,7 +132,7 @@ impl Conversation {
             let is_from_start = start <= trim.map_or(1, |trim| trim.first);
             let page = if is_from_start {
                 self.rewind(last.life, trim).await?;
-                Some(self.follow(self.transcript.position, 0, max_bytes).await?)
+                Some(self.follow(self.transcript.position, max_bytes).await?)
             } else {
                 self.seek(Position::new(last.life, start - 1), first, max_bytes).await?
             };
@@ -168,8 +168,8 @@ impl Conversation {
         let Some(last) = self.transcript.copy_in_doubt() else { return Ok(false) };
         let (mut after, mut records) = (Position::new(self.transcript.position.life, 0), Vec::new());
         while after.seq < self.transcript.position.seq {
-            let page = self.follow(after, 0, SHORT_PAGE_BYTES).await?;
-            after = next_after(&page);
+            let page = self.follow(after, SHORT_PAGE_BYTES).await?;
+            after = page.next_after();
             records.extend(page.messages);
         }
         records.truncate(self.transcript.position.seq as usize);
@@ -217,7 +217,7 @@ impl Conversation {
     ) -> Outcome<Option<Box<Followed>>> {
         let mut end = None;
         while end.is_none_or(|end| after < end) {
-            let page = self.follow(after, 0, max_bytes).await?;
+            let page = self.follow(after, max_bytes).await?;
             // A trim that has taken no record may be a copy's, which only a reader from an earlier state can tell.
             let usable =
                 page.messages.iter().filter(|it| first > 1 || !it.body.starts_with(br#"{"type":"trim","#));
@@ -225,13 +225,9 @@ impl Conversation {
             if let Some(checkpoint) = found {
                 self.restore(after.life, checkpoint).await?;
                 let needed = self.transcript.position;
-                return Ok(Some(if needed < after {
-                    self.follow(needed, 0, max_bytes).await?
-                } else {
-                    page
-                }));
+                return Ok(Some(if needed < after { self.follow(needed, max_bytes).await? } else { page }));
             }
-            after = next_after(&page);
+            after = page.next_after();
             end.get_or_insert(page.end.unwrap_or_default());
         }
         Ok(None)
@@ -239,7 +235,7 @@ impl Conversation {
 
     pub(super) async fn record_at(&self, seq: u64) -> Outcome<Option<Message>> {
         let after = Position::new(self.transcript.position.life, seq.saturating_sub(1));
-        Ok(self.follow(after, 0, 1).await?.messages.into_iter().next())
+        Ok(self.follow(after, 1).await?.messages.into_iter().next())
     }
 
     pub(super) async fn checkpoint_at(&self, seq: u64) -> Outcome<Option<Checkpoint>> {

@@ -15,12 +15,13 @@ use std::sync::{Arc, Mutex, Weak};
 use futures_util::future::BoxFuture;
 pub use load::Want;
 use runnel_client_core::{Channel, Outcome};
+use runnel_proto::limits::MAX_WAIT;
 use runnel_proto::wire::{Append, Appended, Follow, Followed, follow};
 use runnel_proto::{Code, Position};
 use view::Standing;
 
 use crate::gaps::Gaps;
-use crate::io::unless;
+use crate::io::{Tail, unless};
 use crate::json::Fields;
 use crate::topic::Topic;
 use crate::transcript::{Answer, Part, Transcript, Turn};
@@ -55,15 +56,6 @@ struct OutputRead {
     generation: u64,
 }
 
-fn next_after(page: &Followed) -> Position {
-    page.messages.last().map_or(page.after, |message| message.position).unwrap_or_default()
-}
-
-/// Whether the channel is closed, and the page reaches its end.
-fn is_finished(page: &Followed) -> bool {
-    page.form.as_ref().is_some_and(|form| form.closed) && Some(next_after(page)) == page.end
-}
-
 fn follow_from(after: Option<(Position, u64)>, wait: u32) -> Follow {
     let (start, generation) =
         after.map(|(position, generation)| (follow::Start::After(position), generation)).unzip();
@@ -96,19 +88,23 @@ impl Conversation {
         self.topic.io.append(self.channel(), Append { expected_generation, ..append }).await
     }
 
-    fn follow(
-        &self,
-        after: Position,
-        wait: u32,
-        max_bytes: u32,
-    ) -> BoxFuture<'static, Outcome<Box<Followed>>> {
-        let follow = follow_from((after.life != 0).then_some((after, self.generation)), wait);
-        self.topic.io.follow(self.channel(), Follow { await_creation: wait > 0, max_bytes, ..follow })
+    fn follow(&self, after: Position, max_bytes: u32) -> BoxFuture<'static, Outcome<Box<Followed>>> {
+        self.topic.io.follow(self.channel(), Follow { max_bytes, ..self.follow_after(after, 0) })
+    }
+
+    /// The records that the transcript lacks, as they come. The conversation need not have begun.
+    fn tail(&self) -> Tail {
+        let first = Follow { await_creation: true, ..self.follow_after(self.transcript.position, MAX_WAIT) };
+        self.topic.io.tail(self.channel(), first)
+    }
+
+    fn follow_after(&self, after: Position, wait: u32) -> Follow {
+        follow_from((after.life != 0).then_some((after, self.generation)), wait)
     }
 
     /// Applies the records that the conversation has now.
     pub async fn catch_up(&mut self) -> Outcome<()> {
-        let page = self.follow(self.transcript.position, 0, 0).await?;
+        let page = self.follow(self.transcript.position, 0).await?;
         self.read_on(page, 0, |_| false).await
     }
 
@@ -131,7 +127,7 @@ impl Conversation {
             if self.transcript.position >= end {
                 return Ok(());
             }
-            page = self.follow(self.transcript.position, 0, max_bytes).await?;
+            page = self.follow(self.transcript.position, max_bytes).await?;
         }
     }
 
@@ -148,11 +144,23 @@ impl Conversation {
         shared.insert(seq, Arc::downgrade(turn));
     }
 
-    fn follow_output(&self, wait: u32) -> Option<BoxFuture<'static, Outcome<Box<Followed>>>> {
+    fn follow_output(&self) -> Option<BoxFuture<'static, Outcome<Box<Followed>>>> {
         let epoch = self.transcript.output?;
-        let after =
-            self.output_read.filter(|read| read.epoch == epoch).map(|read| (read.position, read.generation));
-        Some(self.topic.io.follow(self.topic.output(&self.name, epoch), follow_from(after, wait)))
+        Some(self.topic.io.follow(self.topic.output(&self.name, epoch), self.rest_of_output(epoch, 0)))
+    }
+
+    /// The running attempt's epoch, and its chunks as they come.
+    fn tail_output(&self) -> Option<(u64, Tail)> {
+        let epoch = self.transcript.output?;
+        Some((
+            epoch,
+            self.topic.io.tail(self.topic.output(&self.name, epoch), self.rest_of_output(epoch, MAX_WAIT)),
+        ))
+    }
+
+    fn rest_of_output(&self, epoch: u64, wait: u32) -> Follow {
+        let read = self.output_read.filter(|read| read.epoch == epoch);
+        follow_from(read.map(|read| (read.position, read.generation)), wait)
     }
 
     /// Applies all of a page of the output but its parts, which it gives merged. Also says whether the turn has changed.
@@ -163,8 +171,8 @@ impl Conversation {
             return Ok((fresh, has_changed));
         };
         self.output_read =
-            Some(OutputRead { epoch, position: next_after(&page), generation: page.generation });
-        self.transcript.output = (!is_finished(&page)).then_some(epoch);
+            Some(OutputRead { epoch, position: page.next_after(), generation: page.generation });
+        self.transcript.output = (!page.is_finished()).then_some(epoch);
         let Some(turn) = self.transcript.current_mut() else { return Ok((fresh, has_changed)) };
         for message in &page.messages {
             let body = String::from_utf8_lossy(&message.body);
@@ -184,9 +192,9 @@ impl Conversation {
 
     /// Applies what the running attempt has written so far.
     pub async fn catch_up_output(&mut self) -> Outcome<()> {
-        while let Some(follow) = self.follow_output(0) {
+        while let Some(follow) = self.follow_output() {
             let page = follow.await;
-            let is_last = page.as_ref().is_ok_and(|page| Some(next_after(page)) == page.end);
+            let is_last = page.as_ref().is_ok_and(|page| Some(page.next_after()) == page.end);
             let (fresh, _) = self.open_output(page)?;
             if let Some(turn) = self.transcript.current_mut() {
                 fresh.parts().iter().for_each(|part| _ = turn.answer.push(part.clone()));

@@ -154,7 +154,7 @@ impl Conversation {
         past.transcript.summary.original = self.transcript.summary.original.clone();
         past.rewind(end.life, self.transcript.summary.trim).await?;
         while past.transcript.position < end {
-            for message in &past.follow(past.transcript.position, 0, SHORT_PAGE_BYTES).await?.messages {
+            for message in &past.follow(past.transcript.position, SHORT_PAGE_BYTES).await?.messages {
                 if message.position > Some(end) || !apply(&mut past.transcript, message) {
                     return Ok(past.transcript);
                 }

@@ -3,7 +3,7 @@
 use runnel_client_core::Outcome;
 use runnel_proto::Position;
 
-use super::{Conversation, next_after};
+use super::Conversation;
 use crate::json::Fields;
 use crate::transcript::{given_title_in, title_in};
 
@@ -20,7 +20,7 @@ impl Conversation {
         let kind = if lacks_message { "start" } else { "message" };
         let mut after = Position::new(self.transcript.position.life, first - 1);
         while after < self.transcript.position {
-            let page = self.follow(after, 0, PAGE_BYTES).await?;
+            let page = self.follow(after, PAGE_BYTES).await?;
             for message in &page.messages {
                 let body = String::from_utf8_lossy(&message.body);
                 let record = Fields::of(&body);
@@ -28,7 +28,7 @@ impl Conversation {
                     return Ok(title_in(&record));
                 }
             }
-            after = next_after(&page);
+            after = page.next_after();
         }
         Ok(None)
     }

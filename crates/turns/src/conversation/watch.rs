@@ -9,13 +9,12 @@ use futures_util::FutureExt;
 use futures_util::future::BoxFuture;
 use runnel_client_core::{Instant, Outcome};
 use runnel_proto::Code;
-use runnel_proto::limits::MAX_WAIT;
 use runnel_proto::wire::Followed;
 use serde::Deserialize;
 
 use super::view::Cursor;
-use super::{Conversation, GONE, Shared, Want, is_finished, next_after};
-use crate::io::{Event, refused, unless};
+use super::{Conversation, GONE, Shared, Want};
+use crate::io::{Event, Tail, refused, unless};
 use crate::json::{Fields, Object};
 use crate::request::Control;
 use crate::topic::{Topic, check_conversation};
@@ -156,6 +155,10 @@ fn poll_slot<T>(slot: &mut Option<BoxFuture<T>>, context: &mut Context) -> Optio
     Some(result)
 }
 
+fn poll_tail(tail: Option<&mut Tail>, context: &mut Context) -> Option<Outcome<Box<Followed>>> {
+    if let Poll::Ready(page) = tail?.poll_page(context) { Some(page) } else { None }
+}
+
 impl Watcher {
     fn shared(&self) -> Arc<Shared> {
         let Conversation { topic, name, .. } = &self.conversation;
@@ -245,15 +248,16 @@ impl Watcher {
         while !self.is_over() {
             let conversation = &self.conversation;
             if records.is_none() && !is_closed {
-                records = Some(conversation.follow(conversation.transcript.position, MAX_WAIT, 0));
+                records = Some(conversation.tail());
             }
-            output = output.or_else(|| conversation.follow_output(MAX_WAIT));
+            output.take_if(|(epoch, _)| conversation.transcript.output != Some(*epoch));
+            output = output.or_else(|| conversation.tail_output());
             let (info, chunks, page, is_silent) = poll_fn(|cx| {
                 let is_silent = silence.poll_unpin(cx).is_ready();
                 match (
                     poll_slot(&mut inspection, cx),
-                    poll_slot(&mut output, cx),
-                    poll_slot(&mut records, cx),
+                    poll_tail(output.as_mut().map(|(_, tail)| tail), cx),
+                    poll_tail(records.as_mut(), cx),
                     is_silent,
                 ) {
                     (None, None, None, false) => Poll::Pending,
@@ -269,7 +273,8 @@ impl Watcher {
                 self.take_chunks(chunks)?;
             }
             if let Some(page) = page.transpose()? {
-                is_closed = is_finished(&page);
+                is_closed = page.is_finished();
+                records.take_if(|_| is_closed);
                 if !self.take_records(&page, &mut output).await? {
                     return Ok(());
                 }
@@ -323,9 +328,9 @@ impl Watcher {
     }
 
     async fn finish_output(&mut self) -> Outcome<()> {
-        while let Some(follow) = self.conversation.follow_output(0) {
+        while let Some(follow) = self.conversation.follow_output() {
             let page = follow.await;
-            let is_last = page.as_ref().is_ok_and(|page| Some(next_after(page)) == page.end);
+            let is_last = page.as_ref().is_ok_and(|page| Some(page.next_after()) == page.end);
             self.take_chunks(page)?;
             if is_last {
                 break;

@@ -550,18 +550,20 @@ class Interrupt(_message.Message):
     def __init__(self, shard: _Optional[int] = ..., token: _Optional[int] = ..., lost: _Optional[_Union[Error, _Mapping]] = ...) -> None: ...
 
 class Credit(_message.Message):
-    __slots__ = ("shard", "topic", "channel", "token", "cost")
+    __slots__ = ("shard", "topic", "channel", "token", "cost", "ends_follow")
     SHARD_FIELD_NUMBER: _ClassVar[int]
     TOPIC_FIELD_NUMBER: _ClassVar[int]
     CHANNEL_FIELD_NUMBER: _ClassVar[int]
     TOKEN_FIELD_NUMBER: _ClassVar[int]
     COST_FIELD_NUMBER: _ClassVar[int]
+    ENDS_FOLLOW_FIELD_NUMBER: _ClassVar[int]
     shard: int
     topic: bytes
     channel: bytes
     token: int
     cost: int
-    def __init__(self, shard: _Optional[int] = ..., topic: _Optional[bytes] = ..., channel: _Optional[bytes] = ..., token: _Optional[int] = ..., cost: _Optional[int] = ...) -> None: ...
+    ends_follow: int
+    def __init__(self, shard: _Optional[int] = ..., topic: _Optional[bytes] = ..., channel: _Optional[bytes] = ..., token: _Optional[int] = ..., cost: _Optional[int] = ..., ends_follow: _Optional[int] = ...) -> None: ...
 
 class Suspend(_message.Message):
     __slots__ = ("until", "duration", "commit")
@@ -730,7 +732,7 @@ class Appended(_message.Message):
     def __init__(self, verdict: _Optional[_Union[Appended.Verdict, str]] = ..., end: _Optional[_Union[Position, _Mapping]] = ..., closed: bool = ..., producer: _Optional[int] = ..., generation: _Optional[int] = ...) -> None: ...
 
 class Follow(_message.Message):
-    __slots__ = ("after", "at_end", "wait", "max_bytes", "goes_on", "round", "await_creation", "generation")
+    __slots__ = ("after", "at_end", "wait", "max_bytes", "goes_on", "round", "await_creation", "generation", "window")
     AFTER_FIELD_NUMBER: _ClassVar[int]
     AT_END_FIELD_NUMBER: _ClassVar[int]
     WAIT_FIELD_NUMBER: _ClassVar[int]
@@ -739,6 +741,7 @@ class Follow(_message.Message):
     ROUND_FIELD_NUMBER: _ClassVar[int]
     AWAIT_CREATION_FIELD_NUMBER: _ClassVar[int]
     GENERATION_FIELD_NUMBER: _ClassVar[int]
+    WINDOW_FIELD_NUMBER: _ClassVar[int]
     after: Position
     at_end: Empty
     wait: int
@@ -747,23 +750,26 @@ class Follow(_message.Message):
     round: int
     await_creation: bool
     generation: int
-    def __init__(self, after: _Optional[_Union[Position, _Mapping]] = ..., at_end: _Optional[_Union[Empty, _Mapping]] = ..., wait: _Optional[int] = ..., max_bytes: _Optional[int] = ..., goes_on: bool = ..., round: _Optional[int] = ..., await_creation: bool = ..., generation: _Optional[int] = ...) -> None: ...
+    window: int
+    def __init__(self, after: _Optional[_Union[Position, _Mapping]] = ..., at_end: _Optional[_Union[Empty, _Mapping]] = ..., wait: _Optional[int] = ..., max_bytes: _Optional[int] = ..., goes_on: bool = ..., round: _Optional[int] = ..., await_creation: bool = ..., generation: _Optional[int] = ..., window: _Optional[int] = ...) -> None: ...
 
 class Followed(_message.Message):
-    __slots__ = ("messages", "after", "end", "form", "held", "generation")
+    __slots__ = ("messages", "after", "end", "form", "held", "stands", "generation")
     MESSAGES_FIELD_NUMBER: _ClassVar[int]
     AFTER_FIELD_NUMBER: _ClassVar[int]
     END_FIELD_NUMBER: _ClassVar[int]
     FORM_FIELD_NUMBER: _ClassVar[int]
     HELD_FIELD_NUMBER: _ClassVar[int]
+    STANDS_FIELD_NUMBER: _ClassVar[int]
     GENERATION_FIELD_NUMBER: _ClassVar[int]
     messages: _containers.RepeatedCompositeFieldContainer[Message]
     after: Position
     end: Position
     form: Form
     held: Held
+    stands: bool
     generation: int
-    def __init__(self, messages: _Optional[_Iterable[_Union[Message, _Mapping]]] = ..., after: _Optional[_Union[Position, _Mapping]] = ..., end: _Optional[_Union[Position, _Mapping]] = ..., form: _Optional[_Union[Form, _Mapping]] = ..., held: _Optional[_Union[Held, _Mapping]] = ..., generation: _Optional[int] = ...) -> None: ...
+    def __init__(self, messages: _Optional[_Iterable[_Union[Message, _Mapping]]] = ..., after: _Optional[_Union[Position, _Mapping]] = ..., end: _Optional[_Union[Position, _Mapping]] = ..., form: _Optional[_Union[Form, _Mapping]] = ..., held: _Optional[_Union[Held, _Mapping]] = ..., stands: bool = ..., generation: _Optional[int] = ...) -> None: ...
 
 class Join(_message.Message):
     __slots__ = ("member", "prefix", "room", "keeps_alive", "stands_for")

@@ -1,16 +1,17 @@
-//! One follow for all of a node's readers of a channel, and a ring of the steps that some of them have yet to take.
+//! One tail for all of a node's readers of a channel, and a ring of the steps that some of them have yet to take.
 //!
-//! A feed asks for more only when a reader waits at its head, so it goes at the pace of the fastest. It waits for no
-//! other: a reader that falls off the ring is told so, and reads for itself.
+//! A feed has no task. The reader that comes to its head takes the tail's next page, so it goes at the pace of the fastest.
+//! It waits for no other: a reader that falls off the ring is told so, and reads for itself.
 
 use std::collections::{HashMap, VecDeque};
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
+use std::task::{Context, Poll, Wake, Waker, ready};
 
 use axum::http::StatusCode;
 use parking_lot::Mutex;
 use runnel_client::limits::message_bytes;
-use runnel_client::{Bytes, Channel, Client, Code, Error, Follow, Position, wire};
+use runnel_client::{Channel, Client, Code, Error, Follow, Position, Tail, wire};
 use tokio::sync::Notify;
 
 use super::step::{STEP_BYTES, Step};
@@ -18,7 +19,7 @@ use crate::Problem;
 use crate::streams::chunk::Chunk;
 use crate::streams::offset::Bookmark;
 
-/// One outlives its readers until its follow is answered, since that can't be taken back from the leader.
+/// Each has a ring, and a tail that keeps at most [`STEP_BYTES`] and one message.
 const MAX_FEEDS: usize = 200_000;
 /// Of one ring, apart from its newest step, and of all rings.
 const RING_BYTES: usize = 1 << 20;
@@ -26,8 +27,8 @@ const ALL_BYTES: usize = 64 << 20;
 const STEP_COST: usize = 512;
 /// In milliseconds. A channel that has expired is noticed when a wait ends.
 const WAIT: u32 = 20_000;
-/// A reader that is still beyond the head after so many answers moves the head to itself. The first answer may be to a
-/// follow from before it came, and the second brings any feed to the end that is less than a step behind.
+/// A reader that is still beyond the head after so many answers moves the head to itself. The first answer may be
+/// from before it came, and the second brings any feed to the end that is less than a step behind.
 const ANSWERS_BEFORE_SKIP: u32 = 2;
 
 /// One life of a channel, as one generation has it. The feed of life 0 only waits for the channel to be created.
@@ -49,7 +50,17 @@ struct Feed {
     key: Key,
     client: Client,
     state: Mutex<State>,
-    changed: Notify,
+    changed: Arc<Changed>,
+}
+
+/// Wakes all of a feed's readers, since any one of them may leave before it has looked.
+#[derive(Default)]
+struct Changed(Notify);
+
+impl Wake for Changed {
+    fn wake(self: Arc<Self>) {
+        self.0.notify_waiters();
+    }
 }
 
 #[derive(Default)]
@@ -59,7 +70,12 @@ struct State {
     bytes: usize,
     head: Position,
     readers: usize,
-    is_asking: bool,
+    /// It goes on from `head`, and is opened by the first reader that waits there.
+    tail: Option<Tail>,
+    /// How many pages have been taken from tails.
+    answers: u32,
+    /// The last tail has failed for a cause that may pass, and the present one is to show whether it has.
+    is_retrying: bool,
     /// Why nothing more will come.
     end: Option<Box<Problem>>,
 }
@@ -101,9 +117,9 @@ impl Feeds {
                 return Err(Error::new(Code::Overloaded, "the node follows all the channels that it can"));
             }
             None => {
-                let (feeds, client, state) = (self.clone(), client.clone(), Mutex::default());
-                let feed = Arc::new(Feed { feeds, key: key.clone(), client, state, changed: Notify::new() });
-                feed.state.lock().head = at;
+                let (feeds, client, changed) = (self.clone(), client.clone(), Arc::default());
+                let state = Mutex::new(State { head: at, ..State::default() });
+                let feed = Arc::new(Feed { feeds, key: key.clone(), client, state, changed });
                 all.insert(key, Arc::downgrade(&feed));
                 feed
             }
@@ -121,26 +137,44 @@ impl Feeds {
 impl Subscription {
     /// Waits for the step that follows `at`. `None` means that the reader must read for itself.
     pub async fn after(&self, at: Position) -> Result<Option<Arc<Step>>, Problem> {
-        let mut answers = 0;
+        let mut answers_before = None;
         loop {
-            let changed = self.feed.changed.notified();
-            match self.find(at, Some(answers)) {
+            let changed = self.feed.changed.0.notified();
+            match self.find(at, Some(&mut answers_before)) {
                 Found::Step(step) => return Ok(Some(step)),
                 Found::Gone => return Ok(None),
                 Found::Failed(problem) => return Err(problem),
                 Found::NotYet => changed.await,
             }
-            answers = answers.saturating_add(1);
         }
     }
 
+    /// The step that follows `at`, if it is in the ring.
     pub fn look(&self, at: Position) -> Found {
         self.find(at, None)
     }
 
-    /// A reader that is going to wait says for how many of the feed's answers it has `waited` already.
-    fn find(&self, at: Position, waited: Option<u32>) -> Found {
+    /// A reader that is going to wait keeps the count of the feed's answers from when it began to.
+    fn find(&self, at: Position, mut answers_before: Option<&mut Option<u32>>) -> Found {
         let (feed, state) = (&self.feed, &mut *self.feed.state.lock());
+        loop {
+            let found = self.find_in_ring(at, state);
+            let (Found::NotYet, Some(before)) = (&found, &mut answers_before) else { return found };
+            let answers = state.answers.wrapping_sub(*before.get_or_insert(state.answers));
+            // Nobody else wants what lies between, or only readers that are far behind.
+            if at > state.head && (state.readers == 1 || answers >= ANSWERS_BEFORE_SKIP) {
+                (0..state.ring.len()).for_each(|_| state.drop_oldest(&feed.feeds));
+                (state.head, state.tail) = (at, None);
+                feed.changed.0.notify_waiters();
+            }
+            if feed.poll_tail(state).is_pending() {
+                return Found::NotYet;
+            }
+        }
+    }
+
+    fn find_in_ring(&self, at: Position, state: &mut State) -> Found {
+        let feeds = &self.feed.feeds;
         // A closure without messages ends where it begins.
         let index = state.ring.partition_point(|Entry { step, .. }| {
             step.chunk.next() < at || (step.chunk.next() == at && !step.chunk.is_last())
@@ -149,8 +183,8 @@ impl Subscription {
             Some(Entry { step, awaited, .. }) if step.chunk.after <= at => {
                 let step = step.clone();
                 *awaited = awaited.saturating_sub((step.chunk.after >= self.since).into());
-                if *awaited == 0 || feed.feeds.bytes.load(Relaxed) > ALL_BYTES {
-                    (0..=index).for_each(|_| state.drop_oldest(&feed.feeds));
+                if *awaited == 0 || feeds.bytes.load(Relaxed) > ALL_BYTES {
+                    (0..=index).for_each(|_| state.drop_oldest(feeds));
                 }
                 Found::Step(if step.chunk.after == at { step } else { Arc::new(rest_of(&step.chunk, at)) })
             }
@@ -163,19 +197,7 @@ impl Subscription {
                     Found::Gone
                 }
                 Some(problem) => Found::Failed(problem.clone()),
-                None => {
-                    if let Some(answers) = waited
-                        && !std::mem::replace(&mut state.is_asking, true)
-                    {
-                        // Nobody else wants what lies between, or only readers that are far behind.
-                        if at > state.head && (state.readers == 1 || answers >= ANSWERS_BEFORE_SKIP) {
-                            (0..state.ring.len()).for_each(|_| state.drop_oldest(&feed.feeds));
-                            state.head = at;
-                        }
-                        tokio::spawn(feed.clone().ask(state.head));
-                    }
-                    Found::NotYet
-                }
+                None => Found::NotYet,
             },
         }
     }
@@ -188,40 +210,46 @@ impl Drop for Subscription {
 }
 
 impl Feed {
-    async fn ask(self: Arc<Self>, head: Position) {
-        let (generation, await_creation) = (self.key.generation, head == Position::START);
-        let from_head = Bookmark { position: head, generation }.follow();
-        let follow = Follow { max_bytes: STEP_BYTES, goes_on: true, await_creation, ..from_head };
-        let mut wait = WAIT;
-        let answer = loop {
-            match self
-                .client
-                .follow(&self.key.channel, Follow { wait, ..follow })
-                .await
-                .map_err(Problem::from)
-            {
-                // A new leader begins the wait again, and the deadline may pass for that alone.
-                Err(problem) if wait > 0 && problem.status.is_server_error() => wait = 0,
-                answer => break answer.map(|followed| Step::new(own(followed.into()))),
-            }
-        };
-        let is_outlived = answer
-            .as_ref()
-            .is_ok_and(|step| await_creation && step.chunk.exists() || step.chunk.generation != generation);
-        if answer.is_err() || is_outlived {
-            self.withdraw();
-        }
-        let mut state = self.state.lock();
-        state.is_asking = false;
+    /// Takes the tail's next page into the ring. Every reader that waits has been woken for that page already.
+    fn poll_tail(&self, state: &mut State) -> Poll<()> {
+        let (generation, await_creation) = (self.key.generation, state.head == Position::START);
+        let tail = state.tail.get_or_insert_with(|| {
+            let from_head = Bookmark { position: state.head, generation }.follow();
+            let (wait, max_bytes, window) =
+                (if state.is_retrying { 0 } else { WAIT }, STEP_BYTES, STEP_BYTES);
+            let first = Follow { wait, max_bytes, window, goes_on: true, await_creation, ..from_head };
+            self.client.tail(&self.key.channel, first)
+        });
+        let waker = Waker::from(self.changed.clone());
+        let answer = ready!(tail.poll_page(&mut Context::from_waker(&waker)));
+        let answer = answer.map(|page| page.map(|page| Step::new(page.into()))).map_err(Problem::from);
+        let was_retrying = std::mem::take(&mut state.is_retrying);
+        state.answers = state.answers.wrapping_add(1);
         match answer {
-            // Its readers are now behind its head, so they read for themselves and join the feed of the new life or generation.
-            Ok(_) if is_outlived => state.head = Position::new(u64::MAX, u64::MAX),
-            Ok(step) if step.is_news => state.push(step, &self.feeds),
-            Ok(_) => {}
-            Err(problem) => state.end = Some(problem.into()),
+            Ok(Some(step))
+                if await_creation && step.chunk.exists() || step.chunk.generation != generation =>
+            {
+                // Its readers are now behind its head, so they read for themselves and join the feed of the new life or generation.
+                (state.head, state.tail) = (Position::new(u64::MAX, u64::MAX), None);
+                self.withdraw();
+            }
+            Ok(Some(step)) if step.is_news => state.push(step, &self.feeds),
+            Ok(Some(_)) => {}
+            // This reader has missed the step with the closure, which the next tail gives again.
+            Ok(None) => state.tail = None,
+            // The deadline may pass only because a failover came at the end of the wait.
+            Err(problem) if !was_retrying && problem.status.is_server_error() => {
+                (state.is_retrying, state.tail) = (true, None);
+            }
+            Err(problem) => {
+                (state.end, state.tail) = (Some(problem.into()), None);
+                self.withdraw();
+            }
         }
-        drop(state);
-        self.changed.notify_waiters();
+        if was_retrying {
+            state.tail = None;
+        }
+        Poll::Ready(())
     }
 
     /// Later readers get another feed.
@@ -254,9 +282,6 @@ impl State {
         (self.head, self.bytes) = (step.chunk.next(), self.bytes + bytes);
         feeds.bytes.fetch_add(bytes, Relaxed);
         self.ring.push_back(Entry { step: Arc::new(step), bytes, awaited: self.readers });
-        if self.readers == 0 {
-            self.drop_oldest(feeds);
-        }
     }
 
     fn drop_oldest(&mut self, feeds: &Feeds) {
@@ -264,17 +289,6 @@ impl State {
         self.bytes -= bytes;
         feeds.bytes.fetch_sub(bytes, Relaxed);
     }
-}
-
-/// A message would keep all of the frame that it came in.
-fn own(mut chunk: Chunk) -> Chunk {
-    for message in &mut chunk.messages {
-        message.body = Bytes::copy_from_slice(&message.body);
-        for header in &mut message.headers {
-            header.value = Bytes::copy_from_slice(&header.value);
-        }
-    }
-    chunk
 }
 
 fn rest_of(chunk: &Chunk, at: Position) -> Step {
@@ -304,8 +318,8 @@ mod tests {
             assert!(waiting.as_mut().now_or_never().is_none());
             let mut state = new.feed.state.lock();
             assert!(state.head < end, "readers that are only a step behind must keep their feed");
-            (state.head.seq, state.is_asking) = (state.head.seq + 1_000, false);
-            new.feed.changed.notify_waiters();
+            (state.head.seq, state.answers) = (state.head.seq + 1_000, state.answers + 1);
+            new.feed.changed.0.notify_waiters();
         }
         assert!(waiting.as_mut().now_or_never().is_none());
         assert_eq!(new.feed.state.lock().head, end);

@@ -223,7 +223,14 @@ impl Session {
 
     pub fn credit(&mut self, channel: &str, token: u64, cost: u32) {
         let (shard, topic, channel) = (self.shard.0, self.topic.clone(), channel.to_owned().into());
-        self.socket.request(request::Kind::Credit(Credit { shard, topic, channel, token, cost }));
+        self.socket.request(request::Kind::Credit(Credit {
+            shard,
+            topic,
+            channel,
+            token,
+            cost,
+            ends_follow: 0,
+        }));
     }
 
     #[track_caller]

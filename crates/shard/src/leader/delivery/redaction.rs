@@ -6,6 +6,7 @@ use std::borrow::Cow;
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
+use runnel_model::channel::Key;
 use runnel_model::ids::ConnectionId;
 use runnel_proto::grants::Scope;
 use runnel_proto::wire::{Call, Message, call};
@@ -36,15 +37,40 @@ impl Redaction {
             Some(call::Kind::Follow(_)) => call.token == 0,
             _ => false,
         };
-        let lacks_consume = needs_only_read
-            && cx.local.clients.all.get(&from).is_none_or(|connection| match &connection.grants {
-                Some(grants) => !grants.consumes_in_any_group(Scope::Channel(&call.topic, &call.channel)),
+        match needs_only_read {
+            true => {
+                Redaction::of_reader(from, (&call.topic, &call.channel), !call.on_behalf_of.is_empty(), cx)
+            }
+            false => Redaction::Nothing,
+        }
+    }
+
+    /// Decides again for a call that has many answers, since its topic or its token may have changed. A connection's
+    /// rights never narrow.
+    #[inline]
+    pub fn review(&mut self, from: ConnectionId, key: Key, cx: &LeaderContext) {
+        if !matches!(self, Redaction::Nothing)
+            && let Some(eras) = cx.state.summary.eras(key.topic)
+        {
+            *self = Redaction::of_reader(from, (eras.topic().name.as_bytes(), key.name), true, cx);
+        }
+    }
+
+    fn of_reader(
+        from: ConnectionId,
+        (topic, channel): (&[u8], &[u8]),
+        is_on_behalf: bool,
+        cx: &LeaderContext,
+    ) -> Redaction {
+        let lacks_consume =
+            cx.local.clients.all.get(&from).is_none_or(|connection| match &connection.grants {
+                Some(grants) => !grants.consumes_in_any_group(Scope::Channel(topic, channel)),
                 // A node's HTTP server reads on behalf of a caller only if that one lacks `consume`.
-                None => !call.on_behalf_of.is_empty(),
+                None => is_on_behalf,
             });
         if !lacks_consume {
             Redaction::Nothing
-        } else if cx.topic_named(&call.topic).is_some_and(|topic| topic.holds_turns) {
+        } else if cx.topic_named(topic).is_some_and(|topic| topic.holds_turns) {
             Redaction::Turns
         } else {
             Redaction::Private

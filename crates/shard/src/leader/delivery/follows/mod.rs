@@ -4,6 +4,10 @@
 //! to answer it or what it waits for next. Messages that carry on from the caller's position are given at once,
 //! if the leader has its lease and none has expired since the last entry. Anything else is said only after an entry that was
 //! proposed since the call came has been applied. A lease gets messages only while the leader's own lease lasts, as any hold does.
+//!
+//! A standing follow is one with a window. An answer does not end it, but makes it the follow that would go on from
+//! that answer, so each further answer is decided by the same rules. Its window and its wait still run out. The client
+//! then calls again, which is all the credit that it gives, and that call is checked and audited like any other.
 
 mod parking;
 mod view;
@@ -17,12 +21,13 @@ use runnel_model::config::TICK;
 use runnel_model::ids::{ConnectionId, GroupId};
 use runnel_model::storage::Missing;
 use runnel_model::time::Instant;
-use runnel_proto::limits::{MAX_PAGE_ITEMS, MAX_WAIT, PAGE_BYTES};
+use runnel_proto::limits::{MAX_PAGE_ITEMS, MAX_WAIT, MAX_WINDOW, PAGE_BYTES};
 use runnel_proto::wire::answer;
 use runnel_proto::wire::follow::Start;
 use runnel_proto::{Code, Error, Position, Token, wire};
 
 use super::{Fetch, Fetched, Next, Reader, fetch, take_read, too_late};
+use crate::context::Turn;
 use crate::leader::context::LeaderContext;
 use crate::leader::context::query::Query;
 use crate::leader::context::reply_to::{FollowId, ReplyTo};
@@ -68,6 +73,8 @@ enum Wait {
 #[derive(Default)]
 pub struct Follows {
     all: BTreeMap<FollowId, Follow>,
+    /// The follows that came with a window, by their calls' numbers.
+    standing: BTreeMap<(ConnectionId, u64), FollowId>,
     last_number: u32,
     parking: Parking,
 }
@@ -111,6 +118,7 @@ impl Follows {
         if asked.max_bytes == 0 || asked.max_bytes as usize > PAGE_BYTES {
             asked.max_bytes = PAGE_BYTES as u32;
         }
+        asked.window = if lease.is_some() { 0 } else { asked.window.min(MAX_WINDOW) };
         let is_touch_skipped = !asked.goes_on && cx.lacks_headroom();
         let slot = cx.state.table.pin(key);
         self.last_number = self.last_number.wrapping_add(1);
@@ -128,6 +136,9 @@ impl Follows {
             wait: Wait::Job,
         };
         self.all.insert(id, follow);
+        if asked.window != 0 {
+            self.standing.insert((reply_to.connection, reply_to.number), id);
+        }
         cx.local.clients.count_follows(reply_to.connection, 1);
         if !asked.goes_on && !is_touch_skipped {
             cx.proposals.push(Command::Touch(key), cx.now);
@@ -143,11 +154,7 @@ impl Follows {
     /// Answers a follow, or has it wait for the next thing that it needs. It may have ended since it began to wait.
     fn advance(&mut self, id: FollowId, occasion: Occasion, cx: &mut LeaderContext) {
         let (time, now) = (cx.time(), cx.now);
-        let Follows { all, parking, .. } = self;
-        let Some(follow) = all.get_mut(&id) else { return };
-        if let Wait::Parked(spot) = std::mem::replace(&mut follow.wait, Wait::Job) {
-            parking.leave(id, spot, &mut cx.state.table, now);
-        }
+        let Some(follow) = self.all.get_mut(&id) else { return };
         let Follow { slot, deadline, current_at, .. } = *follow;
         let record = cx.state.record(slot);
         if std::mem::take(&mut follow.is_touch_skipped) && record.exists() && record.ttl().is_some() {
@@ -208,13 +215,44 @@ impl Follows {
             },
             _ => Vec::new(),
         };
-        if !messages.is_empty() && self.all[&id].asked.wait != 0 {
+        let follow = self.follow_mut(id);
+        let Follow { reply_to, asked, .. } = follow;
+        if asked.window != 0 {
+            reply_to.redaction.review(id.connection, cx.state.table.key(slot), cx);
+        }
+        let mut followed = view.answer(&record, reply_to.redaction.apply(messages), &cx.state.summary);
+        followed.stands = followed.cost() < asked.window && now < deadline && !followed.is_finished();
+        if followed.stands {
+            return self.stand(id, followed, &record, cx);
+        }
+        if !followed.messages.is_empty() && asked.wait != 0 {
             self.parking.linger(slot, &mut cx.state.table, now);
             cx.timers.arm(Timer::Follows);
         }
-        let followed =
-            view.answer(&record, self.all[&id].reply_to.redaction.apply(messages), &cx.state.summary);
         self.answer(id, answer::Kind::Followed(Box::new(followed)), cx);
+    }
+
+    /// Gives an answer that is not the follow's last. If there are more messages, others have their turns first.
+    fn stand(&mut self, id: FollowId, followed: wire::Followed, record: &Record, cx: &mut LeaderContext) {
+        let follow = self.follow_mut(id);
+        follow.asked.go_on_from(&followed);
+        follow.current_at = None;
+        let Follow { slot, deadline, reply_to, .. } = *follow;
+        if followed.next_after().seq < record.last {
+            self.set_wait(id, Wait::Turn, cx);
+            cx.local.clients.enqueue(id.connection, cx.shard, Turn::Follow { number: id.number });
+        } else {
+            let opens_at = record.abandons_at();
+            self.park(id, Spot { slot, concern: Concern::Readers, deadline, opens_at }, cx);
+        }
+        cx.answer(id.connection, reply_to.number, answer::Kind::Followed(Box::new(followed)));
+    }
+
+    /// Takes a follow out of its parking spot, if it has one. It must be parked again with [`Self::park`].
+    fn set_wait(&mut self, id: FollowId, wait: Wait, cx: &mut LeaderContext) {
+        if let Wait::Parked(spot) = std::mem::replace(&mut self.follow_mut(id).wait, wait) {
+            self.parking.leave(id, spot, &mut cx.state.table, cx.now);
+        }
     }
 
     fn follow_mut(&mut self, id: FollowId) -> &mut Follow {
@@ -222,6 +260,11 @@ impl Follows {
     }
 
     fn park(&mut self, id: FollowId, spot: Spot, cx: &mut LeaderContext) {
+        // A standing follow usually stays where it is, from one message to the next.
+        if self.all[&id].wait == Wait::Parked(spot) {
+            return;
+        }
+        self.set_wait(id, Wait::Job, cx);
         let Follows { all, parking, .. } = &*self;
         let group_of = |id: FollowId| all[&id].lease.map(|(group, _)| group);
         let is_of_group = |&other: &FollowId| group_of(other) == group_of(id);
@@ -240,6 +283,7 @@ impl Follows {
 
     fn go_behind_log(&mut self, id: FollowId, cx: &mut LeaderContext) {
         let now = cx.now;
+        self.set_wait(id, Wait::Job, cx);
         let follow = self.follow_mut(id);
         follow.current_at = Some(now);
         let (reply_to, slot) = (follow.reply_to, follow.slot);
@@ -284,14 +328,24 @@ impl Follows {
     }
 
     fn remove(&mut self, id: FollowId, cx: &mut LeaderContext) -> ReplyTo {
-        let (Follows { all, parking, .. }, table) = (self, &mut cx.state.table);
+        let (Follows { all, standing, parking, .. }, table) = (self, &mut cx.state.table);
         let follow = all.remove(&id).expect("it has just been looked at");
+        if follow.asked.window != 0 {
+            standing.remove(&(id.connection, follow.reply_to.number));
+        }
         if let Wait::Parked(spot) = follow.wait {
             parking.leave(id, spot, table, cx.now);
         }
         table.unpin(follow.slot);
         cx.local.clients.count_follows(id.connection, -1);
         follow.reply_to
+    }
+
+    /// Drops a standing follow that its client no longer awaits.
+    pub fn call_off(&mut self, connection: ConnectionId, number: u64, cx: &mut LeaderContext) {
+        if let Some(&id) = self.standing.get(&(connection, number)) {
+            self.remove(id, cx);
+        }
     }
 
     /// Drops a connection's follows. Its client makes them again wherever it opens the shard next.
@@ -371,19 +425,20 @@ impl Follows {
             }
         }
         let is_tailing = asked.goes_on && asked.wait != 0;
+        let budget = if asked.window == 0 { asked.max_bytes } else { asked.max_bytes.min(asked.window) };
         let wanted = Fetch {
             reader: Reader::Follow { id, reply_to, is_lease: lease.is_some(), is_tailing },
             channel: Subject { slot, record },
             first,
             limit: MAX_PAGE_ITEMS,
-            memory_budget: asked.max_bytes,
-            disk_budget: if asked.goes_on { asked.max_bytes.min(TURN_BYTES) } else { asked.max_bytes },
+            memory_budget: budget,
+            disk_budget: if asked.goes_on { budget.min(TURN_BYTES) } else { budget },
             has_turn,
         };
         match fetch(wanted, cx) {
             Fetched::Messages(messages) => return Some(messages),
-            Fetched::AwaitsTurn => self.follow_mut(id).wait = Wait::Turn,
-            Fetched::AwaitsDisk(_) => {}
+            Fetched::AwaitsTurn => self.set_wait(id, Wait::Turn, cx),
+            Fetched::AwaitsDisk(_) => self.set_wait(id, Wait::Job, cx),
             Fetched::TooLate => self.refuse(id, too_late(), cx),
         }
         None

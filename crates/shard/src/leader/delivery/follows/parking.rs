@@ -25,8 +25,8 @@ pub struct Spot {
     pub opens_at: Option<LogTime>,
 }
 
-/// Whom a change of a channel concerns. Whatever concerns readers ends their follows, and leases have few. So no
-/// call can be repeated to have a crowd looked at again and again.
+/// Whom a change of a channel concerns. Whatever concerns readers ends their follows or uses up their windows, and
+/// leases have few. So no call can be repeated to have a crowd looked at again and again.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Concern {
     Leases,

@@ -127,6 +127,7 @@ impl View {
             end: record.exists().then(|| record.position(record.last)),
             form: record.form().cloned(),
             held: self.cursor.map(|cursor| record.to_held(&cursor)),
+            stands: false,
         }
     }
 }

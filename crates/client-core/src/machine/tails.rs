@@ -1,0 +1,242 @@
+//! Tails, which read a channel until it is closed, without a hold.
+//!
+//! A tail is a series of standing follows, one at a time. The leader answers each many times, and every such answer
+//! moves the start of the unanswered call. So a tail has no failover of its own: its call is sent again, or goes to the
+//! half of a split, as any follow does, and the leader checks its position and its generation as for any follow.
+//!
+//! The next call is made only when the application has taken all pages. A tail thus keeps at most its window and one
+//! more message, and one that the application has forgotten soon costs the cluster nothing.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use bytes::Bytes;
+use runnel_proto::limits::{MAX_PAGE_ITEMS, MAX_WAIT, PAGE_BYTES};
+use runnel_proto::wire::call::Kind;
+use runnel_proto::wire::{Follow, Followed};
+use runnel_proto::{Error, ShardId};
+
+use super::Machine;
+use crate::agenda::{CallId, CallNumber, Ending, Output, TailId};
+use crate::call::{Call, Caller};
+use crate::channel::Channel;
+use crate::connection::{Haste, LINGER};
+use crate::operation::Operation;
+use crate::outcome::{Failure, Reply};
+use crate::time::Instant;
+
+/// What [`Machine::take_from_tail`] gives.
+#[derive(Clone, Debug, PartialEq)]
+pub enum TailEvent {
+    /// It begins where the one before it ended. It may have no messages.
+    Page(Box<Followed>),
+    /// [`Output::Tailed`] will follow.
+    Waiting,
+    /// Nothing more comes until [`Machine::continue_tail`].
+    Idle,
+    /// The channel is closed, and its last page has been taken.
+    Finished,
+    /// It comes after the pages that had arrived, and is given again and again.
+    Failed(Failure),
+}
+
+#[derive(Debug)]
+enum State {
+    Idle,
+    /// With the call's number, once it has one.
+    Asking(Option<CallNumber>),
+    Finished,
+    Failed(Failure),
+}
+
+#[derive(Debug)]
+pub(super) struct Tail {
+    channel: Channel,
+    /// What its next call asks for.
+    next: Follow,
+    timeout: Duration,
+    state: State,
+    /// When its call was last answered, if that goes on.
+    pushed_at: Option<Instant>,
+    pages: VecDeque<Box<Followed>>,
+    /// The cost of the last of the pages.
+    newest_cost: u32,
+}
+
+impl Tail {
+    pub(super) fn note_number(&mut self, number: CallNumber) {
+        self.state = State::Asking(Some(number));
+    }
+
+    /// Keeps an answer. It joins the last page if that has room, so a reader that is behind takes many at once.
+    fn add(&mut self, mut page: Box<Followed>) {
+        let Follow { window, wait, max_bytes, .. } = self.next;
+        self.next.go_on_from(&page);
+        (self.next.window, self.next.wait) = (window, if wait == 0 { MAX_WAIT } else { wait });
+        // A message would keep all of the frame that it came in.
+        for message in &mut page.messages {
+            message.body = Bytes::copy_from_slice(&message.body);
+            for header in &mut message.headers {
+                header.value = Bytes::copy_from_slice(&header.value);
+            }
+        }
+        page.stands = false;
+        let (cost, most) = (page.cost(), if max_bytes == 0 { PAGE_BYTES as u32 } else { max_bytes });
+        match self.pages.back_mut() {
+            Some(last)
+                if last.end.is_some()
+                    && last.generation == page.generation
+                    && last.messages.len() + page.messages.len() <= MAX_PAGE_ITEMS as usize
+                    && self.newest_cost + cost <= most =>
+            {
+                last.messages.append(&mut page.messages);
+                (last.end, last.form) = (page.end, page.form.take());
+                self.newest_cost += cost;
+            }
+            _ => {
+                self.pages.push_back(page);
+                self.newest_cost = cost;
+            }
+        }
+    }
+}
+
+/// These methods panic if given a tail that has been closed.
+impl Machine {
+    /// Begins a tail, whose id is from the series of calls.
+    ///
+    /// Its first call is `first`. The later ones go on from there, and wait for as long, or for 30 s if it does not wait.
+    /// The tail fails if the cluster says nothing for such a wait and the `timeout`. A `window` of 0 means 1 MiB.
+    pub fn open_tail(&mut self, now: Instant, timeout: Duration, channel: Channel, first: Follow) -> TailId {
+        let id = TailId(self.new_call_id().0);
+        let window = if first.window == 0 { PAGE_BYTES as u32 } else { first.window };
+        let tail = Tail {
+            channel,
+            next: Follow { window, ..first },
+            timeout,
+            state: State::Idle,
+            pushed_at: None,
+            pages: VecDeque::new(),
+            newest_cost: 0,
+        };
+        self.tails.insert(id, tail);
+        self.continue_tail(now, id);
+        id
+    }
+
+    /// Takes a tail's next page, or says why there is none.
+    pub fn take_from_tail(&mut self, id: TailId) -> TailEvent {
+        let tail = self.tail(id);
+        match (tail.pages.pop_front(), &tail.state) {
+            (Some(page), _) => TailEvent::Page(page),
+            (None, State::Asking(_)) => TailEvent::Waiting,
+            (None, State::Idle) => TailEvent::Idle,
+            (None, State::Finished) => TailEvent::Finished,
+            (None, State::Failed(failure)) => TailEvent::Failed(failure.clone()),
+        }
+    }
+
+    /// Makes a tail's next call, if its last has ended and all its pages have been taken. Says whether it did.
+    pub fn continue_tail(&mut self, now: Instant, id: TailId) -> bool {
+        let tail = self.tail(id);
+        if !matches!(tail.state, State::Idle) || !tail.pages.is_empty() {
+            return false;
+        }
+        (tail.state, tail.pushed_at) = (State::Asking(None), None);
+        match tail_call(now, id, tail).and_then(|call| self.admit(call)) {
+            Ok(call) => self.route(now, call),
+            Err(error) => self.end_tail_call(id, Ending::Done(Err(Failure::Refused(error)))),
+        }
+        true
+    }
+
+    /// Forgets a tail, and has the leader drop its follow.
+    pub fn close_tail(&mut self, now: Instant, id: TailId) {
+        let tail = self.tails.remove(&id).expect("a tail lasts until it is closed");
+        let State::Asking(number) = tail.state else { return };
+        let shard = self.locate(&tail.channel).map(|location| location.shard);
+        let Some((shard, number)) = shard.zip(number) else {
+            return self.cancel(now, &[CallId(id.0)].into(), false);
+        };
+        if self.tail_call_at(shard, number).is_some_and(|call| call.tail() == Some(id))
+            && let Some(call) = self.withdraw(shard, number)
+        {
+            self.give_up(&call, self.closed_by.clone());
+            if call.is_sent && self.session(shard).is_open() {
+                self.session(shard).called_off.push(number);
+                self.enlist(shard, Haste::By(now + LINGER));
+            }
+        }
+    }
+
+    /// Takes an answer that is not its call's last.
+    pub(super) fn handle_push(
+        &mut self,
+        now: Instant,
+        shard: ShardId,
+        number: CallNumber,
+        page: Box<Followed>,
+    ) {
+        let Some(call) = self.tail_call_at(shard, number) else { return };
+        let (Some(id), Some(Kind::Follow(follow))) = (call.tail(), &mut call.wire.kind) else { return };
+        follow.go_on_from(&page);
+        let Some(tail) = self.tails.get_mut(&id) else { return };
+        if tail.pages.is_empty() {
+            self.agenda.emit(Output::Tailed(id));
+        }
+        tail.pushed_at = Some(now);
+        tail.add(page);
+    }
+
+    /// Counts the wait and the timeout of a tail's call from its latest answer. Says whether that has left it time.
+    pub(super) fn prolong_tail(&mut self, now: Instant, shard: ShardId, number: CallNumber) -> bool {
+        let Some(call) = self.sessions.get_mut(&shard).and_then(|session| session.get_mut(number)) else {
+            return false;
+        };
+        let Some(tail) = call.tail().and_then(|id| self.tails.get_mut(&id)) else { return false };
+        let waits_until = tail.pushed_at.take().map(|at| at + Duration::from_millis(tail.next.wait.into()));
+        let Some(deadline) = waits_until.map(|end| end + tail.timeout).filter(|&it| now < it) else {
+            return false;
+        };
+        call.cancel_timer(&mut self.agenda);
+        call.caller = call.caller.map(|caller| Caller { deadline, ..caller });
+        call.waits_until = waits_until;
+        call.set_timer(&mut self.agenda);
+        true
+    }
+
+    pub(super) fn end_tail_call(&mut self, id: TailId, ending: Ending) {
+        let Some(tail) = self.tails.get_mut(&id) else { return };
+        if tail.pages.is_empty() {
+            self.agenda.emit(Output::Tailed(id));
+        }
+        tail.state = match ending {
+            Ending::Done(Ok(Reply::Followed(page))) => {
+                let state = if page.is_finished() { State::Finished } else { State::Idle };
+                tail.add(page);
+                state
+            }
+            Ending::Done(Err(failure)) => State::Failed(failure),
+            _ => State::Failed(Failure::unfitting_answer()),
+        };
+    }
+
+    fn tail_call_at(&mut self, shard: ShardId, number: CallNumber) -> Option<&mut Call> {
+        self.sessions.get_mut(&shard)?.get_mut(number).filter(|call| call.is_for_tail)
+    }
+
+    fn tail(&mut self, id: TailId) -> &mut Tail {
+        self.tails.get_mut(&id).expect("a tail lasts until it is closed")
+    }
+}
+
+fn tail_call(now: Instant, id: TailId, tail: &Tail) -> Result<Box<Call>, Error> {
+    let mut wire = Operation::Follow(tail.channel.clone(), tail.next).into_call(0)?;
+    if let Some(Kind::Follow(follow)) = &mut wire.kind {
+        follow.window = tail.next.window;
+    }
+    let waits_until = now + Duration::from_millis(tail.next.wait.into());
+    let mut call = Call::new(wire, Some(Caller { id: CallId(id.0), deadline: waits_until + tail.timeout }));
+    (call.is_for_tail, call.waits_until) = (true, Some(waits_until));
+    Ok(call)
+}

@@ -1,0 +1,26 @@
+# 3841. A writer's flush interval
+
+## The problem
+
+With [pushed follows](3840-the-standing-follow.md), a token still costs a push, a wake-up and a write to the browser's socket. Only fewer events make that cheaper.
+
+## Options
+
+1. **Keep messages in the writer, and make their calls later.** Not built. A kept message has no place in its channel's pipeline, so every later send, close, delete and refusal would have to look for it.
+2. **Lengthen the connection's linger.** Not built. Any urgent call on the connection sends everything, and a busy server makes one every few milliseconds.
+3. **Number the send as ever, but do not tell the connection that its shard has something.** Chosen. A timer for the shard does that at the interval's end. Order, refusals, deadlines and failover are untouched.
+   A later call to the same shard takes the earlier sends along, as it must. That dilutes the interval only by that shard's share of the urgent calls.
+
+All of a client's intervals count from one origin, so its writers share their packets. A writer's first message goes at once, and so does the first after a pause of the interval's length.
+
+## Measurements
+
+As in journal 3840, with 50 tokens a second in each answer. CPU for each token in µs, and its median wait in ms in brackets.
+
+| | No interval | 100 ms |
+|---|---|---|
+| Python relay, beside 83 for plain events | 133 (5) | 97 (55) |
+| Node relay, beside 48 | 87 (6) | 60 (54) |
+| The nodes, with browsers | 53 (25) | 27 (65) |
+
+It is off by default, because the median token waits half the interval.
