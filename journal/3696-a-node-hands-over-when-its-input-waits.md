@@ -33,3 +33,20 @@ The generator's one core was full, so a healthy second's p99 of 50 to 180 ms is 
 | Cores that the host took | 0.26 | 0.11 |
 
 The simulator needs no report from its driver any more, since a slow worker's ticks are really late there.
+
+## With several workers the shards left too slowly
+
+One core a node had flattered the rule. These are three alternating runs of `tokens-slice` on a machine of 32 cores that ran nothing else, shortened to 115 s, with node 2 frozen from second 50 to 62.
+The host took at most 0.03 cores, and no run had a violation.
+
+| | `34fe1255` | The rule alone |
+|---|---|---|
+| Failed sends | 1,632; 187,503; 146,300 | 0; 0; 0 |
+| Longest wait | Infinite | 3.8; 3.0; 1.6 s |
+| Worst-window p99 from 2 s on | 6.9 s; infinite twice | 958; 103; 17 ms |
+
+I guessed that the verdict came late. The nodes' logs showed it within a second, as before. But a reluctant node spaces its handovers 100 ms apart, each needs a control step, and those grew
+rarer as the backlog grew. In a run with three nodes of two cores, five of ten shards had left when the node fell silent for 800 ms and the rest were taken by elections.
+
+The gap spares the successors a burst of attaches, which is the smaller harm once a backlog grows. So a reluctant node whose input waits for a tick or more now hands all its shards over at once.
+In that same small run, all ten left within 130 ms of the verdict, and the longest wait fell from 2,441 ms to 494.

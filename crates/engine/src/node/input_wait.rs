@@ -136,7 +136,10 @@ mod tests {
 
     #[test]
     fn a_node_that_runs_all_the_time_is_slow_only_if_it_does_less_than_its_peers() {
-        let verdict_at = |rate| verdict_after((1, 50_000), move |_| (300, 1.0, rate)).is_some();
+        let verdict_at = |rate| {
+            verdict_after((1, 50_000), move |millis| (if millis < 2_000 { 1 } else { 300 }, 1.0, rate))
+                .is_some()
+        };
         assert_eq!([30_000, 50_000, 120_000].map(verdict_at), [true, false, false]);
     }
 

@@ -497,6 +497,8 @@ impl Shard {
         let usual_leaders = cx.view.cluster.shards.len().div_ceil(cx.view.cluster.members.len()) as u32;
         cx.quotas.delay_handovers(match cx.view.health.reluctance() {
             Reluctance::None => cx.now + HANDOVER_GAP,
+            // A backlog grows for as long as any shard stays, and makes each later handover slower.
+            _ if Duration::from_micros(cx.view.health.input_wait_micros.into()) >= TICK => cx.now,
             // Handovers begin only at ticks, and the gap may be shorter than a tick.
             _ => {
                 cx.quotas.next_handover_at().max(cx.now.saturating_sub(TICK))
