@@ -5,6 +5,7 @@ from __future__ import annotations
 import json
 import os
 import subprocess
+import time
 from pathlib import Path
 
 import pytest
@@ -25,7 +26,14 @@ def stored(request: pytest.FixtureRequest, tmp_path: Path) -> Path:
 async def test_conversations_lists_sessions_and_tasks_open_whole(stored: Path, model: StandIn) -> None:
     model.script, calls = [["Done."]], []
     async with node(stored / "data") as client:
-        assert await read_all(client) == json.loads((stored / "read.json").read_text())
+        read, recorded = await read_all(client), json.loads((stored / "read.json").read_text())
+        # The time for which the folder lay unused puts off each timeout, and nothing else has changed.
+        waiting = [turn for turns in recorded["turns"].values() for turn in turns if turn["until"]]
+        gap = read["turns"]["ada/steps"][0]["until"] - recorded["turns"]["ada/steps"][0]["until"]
+        assert 0 <= gap <= time.time() * 1000 - max(turn["started_at"] for turn in waiting)
+        for turn in waiting:
+            turn["until"] += gap
+        assert read == recorded
         turns = await Turns.open(client)
         async with answering(turns, handler_for(os.environ["OPENAI_BASE_URL"], calls)):
             for leaf, id, text in (

@@ -989,7 +989,7 @@ async def test_an_operator_s_skips_end_the_same_turns_in_a_trimmed_copy_which_go
     records = [json.loads(it.body) async for it in client.replay("c", topic=topic)]
     for record in records:
         if is_old and record["type"] == "skip":
-            del record["life"], record["time"]
+            del record["life"], record["time"], record["behind"]
     assert records[0] == asked("a")
     await add_records(client, topic, *records, name="copy")
     assert await failed("copy") == await failed("c") == ["a", "b"]
@@ -1039,7 +1039,7 @@ async def test_a_copied_skip_that_ended_no_turn_ends_none_in_the_copy(
         if record["type"] == "skip" and case == "same life":
             record["life"] = life
         elif record["type"] == "skip":
-            del record["life"], record["time"]
+            del record["life"], record["time"], record["behind"]
     await add_records(client, topic, *records, name="copy")
     copy, original = [[(it["id"], it["status"]) for it in await turns.read(name)] for name in ["copy", "c"]]
     assert copy == original
