@@ -18,10 +18,16 @@ impl Record {
     /// Call when the last message has just been added, in `generation`.
     #[inline]
     pub fn note_generation(&mut self, generation: u64) {
-        // Lives are numbered from their generation, so most records never need more than that.
-        if self.life <= generation && self.generation_of(self.last) < generation {
+        if !self.is_in_generation(generation) {
             self.extras.get_or_insert_default().boundaries.push(Boundary { first: self.last, generation });
         }
+    }
+
+    /// Whether the last message is known to have been written in `generation`, which is the latest.
+    #[inline]
+    pub(super) fn is_in_generation(&self, generation: u64) -> bool {
+        // Lives are numbered from their generation, so most records never need more than that.
+        self.life > generation || self.generation_of(self.last) >= generation
     }
 
     /// Counts the last so many messages as written in `generation`, which is the latest. Says whether there are any.

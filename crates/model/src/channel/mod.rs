@@ -22,6 +22,7 @@ mod lease;
 mod owner;
 mod producers;
 mod rules;
+mod stream;
 #[cfg(test)]
 mod tests;
 mod writers;
@@ -42,6 +43,7 @@ pub use lead::Lead;
 pub use lease::{NO_SESSION, lease_slack};
 pub use owner::{Lease, Loan, Owner, Tenure};
 pub use producers::Producer;
+pub use stream::{Attached, Stream};
 
 use crate::codec::copy_all;
 use crate::ids::{GroupId, LogTime, TopicId};
@@ -101,6 +103,22 @@ pub struct Record {
 
 /// The locations of consecutive messages, the last one last.
 pub type Run = SmallVec<[Location; RUN_LENGTH as usize]>;
+
+/// A message that is added to a record.
+#[derive(Clone, Copy, Debug)]
+pub struct Added {
+    /// Where this replica has it.
+    pub location: Location,
+    /// What limits, quotas and stats count it as.
+    pub size: u32,
+}
+
+impl From<Location> for Added {
+    #[inline]
+    fn from(location: Location) -> Added {
+        Added { location, size: location.length }
+    }
+}
 
 /// One group's place in one channel.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]

@@ -9,9 +9,10 @@
 use runnel_proto::wire::Topic;
 use runnel_proto::{Code, NEVER, Position, Token};
 
-use super::{Cursor, Era, Eras, Extent, Loan, Owner, RUN_LENGTH, Record, Requester, Run, Stamp, Tenure};
+use super::{
+    Added, Cursor, Era, Eras, Extent, Loan, Owner, RUN_LENGTH, Record, Requester, Run, Stamp, Tenure,
+};
 use crate::ids::{GroupId, LogTime, SessionId};
-use crate::message::Location;
 
 /// One setting of `history` needs six at most. The rest are for those left by earlier settings, or by doubt about the time.
 pub(super) const MAX_STAMPS: usize = 8;
@@ -19,6 +20,15 @@ pub(super) const MAX_STAMPS: usize = 8;
 /// Messages that are sent within this long of each other leave the history together.
 pub(super) fn stamp_width(history: u64) -> u64 {
     (history / 4).max(1)
+}
+
+/// What a topic's limits leave to one of its channels.
+pub(super) struct Room {
+    pub messages: u64,
+    /// A message of any size is taken while some are left.
+    pub bytes: u64,
+    /// More messages are unread than the limit allows, so not even an append without any is taken.
+    is_exceeded: bool,
 }
 
 impl Eras {
@@ -66,7 +76,6 @@ impl Record {
     /// Whether [`Record::settle`] would certainly change nothing, as between most messages of a stream.
     #[inline]
     pub fn is_settled(&self, eras: &Eras, now: LogTime, has_owner: impl Fn(&Cursor) -> bool) -> bool {
-        let (topic, held) = (eras.topic(), self.last + 1 - self.first());
         let stays = |cursor: &Cursor| {
             cursor.suspended_until | cursor.operator_suspended_until | cursor.retry_at == 0
                 && !cursor.suspends_new_groups
@@ -75,10 +84,8 @@ impl Record {
         let is_settled = self.exists()
             && self.era == eras.number()
             && self.suspended_without_groups_until == 0
-            && self.lives_until(topic) >= now
-            && self.abandons_at().is_none_or(|time| time > now)
-            && self.stamps.first().is_none_or(|stamp| stamp.time >= now.saturating_sub(topic.history))
-            && self.tail.len() as u64 <= held
+            && self.settled_until(eras.topic(), now) >= now
+            && self.tail.len() as u64 <= self.last + 1 - self.first()
             && self.cursors.iter().all(stays);
         if cfg!(debug_assertions) && is_settled {
             let mut settled = self.clone();
@@ -86,6 +93,16 @@ impl Record {
             assert_eq!(*self, settled);
         }
         is_settled
+    }
+
+    /// The last time before the channel may expire or be abandoned, a lease may lapse, or a stamp may leave the history.
+    /// No message that is sent from `now` on brings that forward.
+    #[inline]
+    pub(super) fn settled_until(&self, topic: &Topic, now: LogTime) -> LogTime {
+        let oldest = self.stamps.first().map_or(now, |stamp| stamp.time);
+        let lapses = self.cursors.iter().filter_map(Cursor::lease).map(|lease| lease.lapses_at);
+        let ends = lapses.chain(self.abandons_at()).map(|time| time.saturating_sub(1));
+        ends.fold(self.lives_until(topic).min(oldest.saturating_add(topic.history)), LogTime::min)
     }
 
     /// A recount has passed this record over, so it had expired under settings that have been forgotten since.
@@ -203,7 +220,7 @@ impl Record {
         &mut self,
         topic: &Topic,
         (now, latest): (LogTime, LogTime),
-        location: Location,
+        message: impl Into<Added>,
         lives: &mut u64,
     ) -> Result<Option<Run>, Code> {
         if self.is_closed() {
@@ -211,20 +228,31 @@ impl Record {
         }
         self.check_room(topic, 1)?;
         self.enliven(latest, lives);
-        Ok(self.push(topic.history, now, location))
+        Ok(self.push(topic.history, now, message))
     }
 
     /// Whether the topic's limits let the channel have so many messages more.
     #[inline(always)]
     pub(super) fn check_room(&self, topic: &Topic, count: u64) -> Result<(), Code> {
-        let unread = || if self.cursors.is_empty() { 0 } else { self.last - self.read_by_all() + count };
-        if topic.max_unread_messages != 0 && unread() > topic.max_unread_messages {
-            return Err(Code::LimitReached);
+        let room = self.room(topic);
+        if count > room.messages || room.bytes == 0 || room.is_exceeded {
+            Err(Code::LimitReached)
+        } else {
+            Ok(())
         }
-        if topic.max_unread_bytes != 0 && self.limited_bytes() >= topic.max_unread_bytes {
-            return Err(Code::LimitReached);
-        }
-        Ok(())
+    }
+
+    #[inline(always)]
+    pub(super) fn room(&self, topic: &Topic) -> Room {
+        let left = match topic.max_unread_messages {
+            limit if limit == 0 || self.cursors.is_empty() => Some(u64::MAX),
+            limit => limit.checked_sub(self.last - self.read_by_all()),
+        };
+        let bytes = match topic.max_unread_bytes {
+            0 => u64::MAX,
+            limit => limit.saturating_sub(self.limited_bytes()),
+        };
+        Room { messages: left.unwrap_or(0), bytes, is_exceeded: left.is_none() }
     }
 
     /// What counts towards `max_unread_bytes`. Without groups nothing is unread, so it is all that is held.
@@ -248,6 +276,11 @@ impl Record {
             *lives += 1;
             self.life = *lives;
         }
+        self.note_activity_of_writer(now);
+    }
+
+    #[inline(always)]
+    pub(super) fn note_activity_of_writer(&mut self, now: LogTime) {
         self.note_activity(now);
         self.note_write(self.active_at);
     }
@@ -280,14 +313,15 @@ impl Record {
 
     /// Adds a message that has been accepted at `now`, and whose history counts from `active_at`. Gives the run that it completed, if it did.
     #[inline(always)]
-    pub fn push(&mut self, history: u64, now: LogTime, location: Location) -> Option<Run> {
+    pub fn push(&mut self, history: u64, now: LogTime, message: impl Into<Added>) -> Option<Run> {
+        let Added { location, size } = message.into();
         if self.last == 0 {
             self.aged.time = now;
         }
         self.last += 1;
         let width = stamp_width(history);
         let period_start = self.active_at - self.active_at % width;
-        let stamp = Stamp { seq: self.last, time: self.active_at, bytes: location.length.into() };
+        let stamp = Stamp { seq: self.last, time: self.active_at, bytes: size.into() };
         if let Some(same) = self.stamps.last_mut().filter(|it| it.time.wrapping_sub(period_start) < width) {
             *same = Stamp { bytes: same.bytes + stamp.bytes, ..stamp };
         } else {
@@ -300,7 +334,7 @@ impl Record {
 
         // With no group nothing is unread, and no commit would take it out again.
         if !self.cursors.is_empty() {
-            self.backlog.push(location.length, now);
+            self.backlog.push(size, now);
         }
         self.tail.push(location);
         self.last.is_multiple_of(RUN_LENGTH).then(|| std::mem::take(&mut self.tail))

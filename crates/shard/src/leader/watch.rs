@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use runnel_model::append::Append;
-use runnel_model::command::{Action, Change};
+use runnel_model::command::{Action, Change, Origin};
 use runnel_model::counters::Counters;
 use runnel_model::ids::{ConnectionId, GroupId, SessionId, TopicId};
 use runnel_proto::wire::effects::Group;
@@ -15,7 +15,7 @@ use super::leading::{Leading, Parts};
 use super::pools::stragglers::Job;
 use super::upkeep::topics::report_topics;
 use crate::context::Context;
-use crate::state::{Amendment, Applied, Observer, Outcome, Prepared, SlotId, State, Subject};
+use crate::state::{Amendment, Applied, Observer, Outcome, Prepared, SlotId, State, Streamed, Subject};
 
 /// Watches a replica apply its entries. On a follower it does nothing.
 pub struct Watch<'a> {
@@ -39,6 +39,13 @@ impl Observer for Watch<'_> {
     fn call_applied(&mut self, state: &mut State, applied: Applied) {
         if let Some(leader) = self.leader.as_deref_mut() {
             leader.at_work(state, &mut self.cx).call_applied(applied);
+        }
+    }
+
+    #[inline]
+    fn streamed(&mut self, state: &mut State, send: Streamed) {
+        if let Some(leader) = self.leader.as_deref_mut() {
+            leader.at_work(state, &mut self.cx).streamed(send);
         }
     }
 
@@ -141,20 +148,7 @@ impl Leading<'_> {
             Action::Change(.., change) => !change.stops_deliveries(),
             Action::Admin(_) => false,
         };
-        let unpaid = self.parts.forecasts.call_applied(origin);
-        // A call from before the client's last `Open` is answered when the client asks again.
-        let binding = self.parts.bindings.call_applied(origin.session);
-        if let Some(connection) = binding
-            .filter(|binding| answered_here && origin.number > binding.inherited)
-            .and_then(|binding| binding.connection)
-        {
-            match (outcome, unpaid) {
-                (Outcome::Refused(code), Some(refusal)) if code == refusal.code() => {
-                    self.cx.refuse(connection, origin.number, refusal)
-                }
-                _ => self.answer_applied(connection, origin.number, outcome),
-            }
-        }
+        self.end_call(origin, answered_here.then_some(outcome));
 
         let Some(subject) = subject else { return };
         if let Action::Change(key, group, _, Change::Borrow { .. }) = action {
@@ -186,6 +180,43 @@ impl Leading<'_> {
             }
         }
         self.reconsider(subject.slot, subject.record);
+    }
+
+    /// What [`Leading::call_applied`] comes to for such a send. It seldom needs the record.
+    #[inline]
+    fn streamed(&mut self, send: Streamed) {
+        let Streamed { origin, slot, topic, position, attached, message, entry } = send;
+        self.end_call(origin, Some(Outcome::Sent(position)));
+        self.cx.local.counters.sends += 1;
+        if attached.is(self.parts.holds.count_on(&self.cx.state.table, slot))
+            && !self.parts.pools.has_topic(topic)
+        {
+            self.parts.follows.appended(slot, &self.cx);
+            return self.parts.holds.streamed(send, &mut self.cx);
+        }
+        let record = &self.cx.state.record(slot);
+        self.invite_holders(Subject { slot, record });
+        self.appended(Subject { slot, record }, position.seq, message, entry);
+        self.reconsider(slot, record);
+    }
+
+    /// Stops counting a call as on its way through the log, and gives its caller the `outcome`, if there is one.
+    #[inline]
+    fn end_call(&mut self, origin: Origin, outcome: Option<Outcome>) {
+        let unpaid = self.parts.forecasts.call_applied(origin);
+        // A call from before the client's last `Open` is answered when the client asks again.
+        let binding = self.parts.bindings.call_applied(origin.session);
+        if let Some(outcome) = outcome
+            && let Some(connection) =
+                binding.filter(|it| origin.number > it.inherited).and_then(|it| it.connection)
+        {
+            match (outcome, unpaid) {
+                (Outcome::Refused(code), Some(refusal)) if code == refusal.code() => {
+                    self.cx.refuse(connection, origin.number, refusal)
+                }
+                _ => self.answer_applied(connection, origin.number, outcome),
+            }
+        }
     }
 
     /// A dead worker cannot say which loans its application never took, so all that had committed nothing keep their places.

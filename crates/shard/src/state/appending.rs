@@ -1,7 +1,7 @@
 //! Adding messages to a channel: one by a send, or any number by an append.
 
 use runnel_model::append::{Append, Receipt};
-use runnel_model::channel::{Record, Run, is_accepted};
+use runnel_model::channel::{Added, Record, Run, is_accepted};
 use runnel_model::counters::Counters;
 use runnel_model::ids::TopicId;
 use runnel_model::message::{Address, Location};
@@ -32,15 +32,15 @@ impl State {
         caller: Caller,
         topic: TopicId,
         record: &mut Record,
-        location: Location,
+        message: Added,
     ) -> Result<Outcome, Code> {
         let (time, mut lives) = (self.summary.time, self.summary.lives);
         let eras = self.summary.eras(topic).ok_or(Code::UnknownTopic)?;
         eras.stats.admit(eras.topic(), !record.is_in_use(), true, time)?;
-        let run = record.send(eras.topic(), (time, self.latest), location, &mut lives)?;
+        let run = record.send(eras.topic(), (time, self.latest), message, &mut lives)?;
         self.summary.lives = lives;
-        self.place(topic, record, location, run);
-        self.note_writer(caller, record, location.length.into());
+        self.place(topic, record, message.location, run);
+        self.note_writer(caller, record, message.size.into());
         Ok(Outcome::Sent(record.position(record.last)))
     }
 

@@ -2,8 +2,12 @@
 //!
 //! A decoded record takes about five times the memory, so the table keeps all others encoded. Which records are decoded
 //! differs between replicas, and must make no difference to what an entry does.
+//!
+//! Each has a [`Stream`] in front of it, with the messages that it lacks. No record leaves this module without them.
 
-use runnel_model::channel::Record;
+use std::borrow::Cow;
+
+use runnel_model::channel::{Record, Stream};
 use slab::Slab;
 
 use crate::prefetch::prefetch;
@@ -15,6 +19,8 @@ struct Entry<Owner> {
     owner: Owner,
     /// Absent while it is lent.
     record: Option<Box<Record>>,
+    /// The topic's `history` when the stream was opened.
+    history: u64,
 }
 
 /// Where a record is among the decoded ones.
@@ -22,54 +28,118 @@ struct Entry<Owner> {
 pub struct Place(pub u16);
 
 /// Each record has an `Owner`, which is its slot in the table.
-pub struct DecodedRecords<Owner>(Slab<Entry<Owner>>);
+pub struct DecodedRecords<Owner> {
+    entries: Slab<Entry<Owner>>,
+    /// By place. They lie apart from the entries, so that each fills two lines of the cache exactly.
+    streams: Vec<Stream>,
+    /// False if all streams are known to be closed.
+    may_have_open_streams: bool,
+}
 
 impl<Owner> Default for DecodedRecords<Owner> {
     fn default() -> Self {
-        DecodedRecords(Slab::new())
+        DecodedRecords { entries: Slab::new(), streams: Vec::new(), may_have_open_streams: false }
     }
 }
 
 impl<Owner: Copy> DecodedRecords<Owner> {
     pub fn has_room(&self) -> bool {
-        self.0.len() < MAX_RECORDS
+        self.entries.len() < MAX_RECORDS
     }
 
     pub fn bytes(&self) -> u64 {
-        (self.0.len() * size_of::<Record>()) as u64
+        (self.entries.len() * (size_of::<Record>() + size_of::<Stream>())) as u64
     }
 
     pub fn insert(&mut self, owner: Owner, record: Record) -> Place {
         assert!(self.has_room());
-        Place(self.0.insert(Entry { owner, record: Some(Box::new(record)) }) as u16)
+        let at = self.entries.insert(Entry { owner, record: Some(Box::new(record)), history: 0 });
+        self.streams.resize_with(self.streams.len().max(at + 1), Stream::default);
+        Place(at as u16)
     }
 
     pub fn remove(&mut self, place: Place) {
-        self.0.remove(place.0.into());
-        if self.0.is_empty() {
-            self.0 = Slab::new();
+        self.entries.remove(place.0.into());
+        self.stream_mut(place).clear();
+        if self.entries.is_empty() {
+            *self = DecodedRecords::default();
         }
     }
 
     #[inline]
-    pub fn get(&self, place: Place) -> &Record {
-        self.0[place.0.into()].record.as_ref().expect("a record is not read while it is lent")
+    fn unfolded(&self, place: Place) -> &Record {
+        self.entries[place.0.into()].record.as_ref().expect("a record is not read while it is lent")
     }
 
-    /// Brings a record's address, and a part of it, into the processor's cache.
     #[inline]
-    pub fn prefetch(&self, place: Place) {
-        prefetch(&self.get(place).last);
+    pub fn is_vacant(&self, place: Place) -> bool {
+        self.unfolded(place).is_vacant()
     }
 
-    /// Holds nothing while the record is lent.
+    #[inline]
+    pub fn get(&self, place: Place) -> Cow<'_, Record> {
+        let (mut record, stream) = (Cow::Borrowed(self.unfolded(place)), self.stream(place));
+        if !stream.is_empty() {
+            record.to_mut().push_many(stream, self.entries[place.0.into()].history);
+        }
+        record
+    }
+
+    /// As [`DecodedRecords::get`], into a record whose memory is used again.
+    #[inline]
+    pub fn read(&self, place: Place, record: &mut Record) {
+        record.copy_from(self.unfolded(place));
+        record.push_many(self.stream(place), self.entries[place.0.into()].history);
+    }
+
+    /// Folds and closes the stream. It holds nothing while the record is lent.
     #[inline]
     pub fn get_mut(&mut self, place: Place) -> &mut Option<Box<Record>> {
-        &mut self.0[place.0.into()].record
+        let (entry, stream) = (&mut self.entries[place.0.into()], &mut self.streams[usize::from(place.0)]);
+        if let Some(record) = &mut entry.record {
+            record.push_many(stream, entry.history);
+            stream.clear();
+        }
+        &mut entry.record
+    }
+
+    /// Brings a record's stream and its address into the processor's cache.
+    #[inline]
+    pub fn prefetch_place(&self, place: Place) {
+        prefetch(self.stream(place));
+        prefetch(&self.entries[place.0.into()].history);
+    }
+
+    #[inline]
+    pub fn prefetch_record(&self, place: Place) {
+        prefetch(self.unfolded(place));
+    }
+
+    #[inline]
+    pub fn stream(&self, place: Place) -> &Stream {
+        &self.streams[usize::from(place.0)]
+    }
+
+    #[inline]
+    pub fn stream_mut(&mut self, place: Place) -> &mut Stream {
+        &mut self.streams[usize::from(place.0)]
+    }
+
+    /// Gives a stream that is to be opened under a topic's `history`.
+    #[inline]
+    pub fn begin_stream(&mut self, place: Place, history: u64) -> &mut Stream {
+        (self.entries[place.0.into()].history, self.may_have_open_streams) = (history, true);
+        self.stream_mut(place)
+    }
+
+    pub fn close_streams(&mut self) {
+        if std::mem::take(&mut self.may_have_open_streams) {
+            self.streams.iter_mut().for_each(Stream::close);
+        }
     }
 
     pub fn owners(&self) -> impl Iterator<Item = Owner> {
-        self.0.iter().map(|(_, entry)| entry.owner)
+        self.entries.iter().map(|(_, entry)| entry.owner)
     }
 }
 
@@ -210,7 +280,7 @@ mod tests {
                 }),
             );
             (2..20).for_each(|time| replica.send(time));
-            let record = replica.state.table.decoded(replica.slot).cloned();
+            let record = replica.state.table.decoded(replica.slot).map(|it| it.into_owned());
             assert_eq!(record.is_some_and(|it| it.cursors[0].attempts == 1), keeps_decoded);
             let life = replica.state.record(replica.slot).life;
             replica.call(20, change(Change::Commit(Position::new(life, 1))));

@@ -25,7 +25,7 @@ use runnel_proto::Position;
 use runnel_proto::wire::{Cluster, ClusterDiff};
 use smallvec::SmallVec;
 
-pub use apply::{Amendment, Applied, Observer, Subject};
+pub use apply::{Amendment, Applied, Observer, Streamed, Subject};
 pub use offspring::Offspring;
 pub use prepared::Prepared;
 pub use recent::Recent;

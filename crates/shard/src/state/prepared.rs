@@ -20,7 +20,15 @@ pub struct Prepared {
     origin: Origin,
     /// Where in the entry a send's message lies, or all of any other command.
     bytes: Range<u32>,
-    is_send: bool,
+    kind: Kind,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Kind {
+    Send,
+    /// Any other command that names a channel.
+    OfChannel,
+    OfShard,
 }
 
 impl Prepared {
@@ -28,10 +36,21 @@ impl Prepared {
     #[inline(always)]
     pub fn command<'a>(&self, entry: &'a [u8]) -> Command<'a> {
         let bytes = &entry[self.bytes.start as usize..self.bytes.end as usize];
-        if self.is_send {
+        if self.is_send() {
             return Command::Call(self.origin, Action::Send(bytes));
         }
         Command::decode(&mut Reader(bytes)).expect("it has been decoded before")
+    }
+
+    #[inline]
+    pub fn is_send(&self) -> bool {
+        self.kind == Kind::Send
+    }
+
+    /// Whether a slot has been pinned for it.
+    #[inline]
+    pub fn has_slot(&self) -> bool {
+        self.kind != Kind::OfShard
     }
 
     /// All zero unless it is a call.
@@ -61,12 +80,14 @@ pub fn prepare<'a>(
             let Stored { topic, channel, .. } = Stored::decode(message)?;
             keys.push(Key { topic, name: channel });
             let bytes = offset(reader) - message.len() as u32..offset(reader);
-            commands.push(Prepared { origin, bytes, is_send: true });
+            commands.push(Prepared { origin, bytes, kind: Kind::Send });
         } else {
             let (start, command) = (offset(reader), Command::decode(&mut reader)?);
-            keys.extend(command.key()?);
+            let key = command.key()?;
+            keys.extend(key);
+            let kind = if key.is_some() { Kind::OfChannel } else { Kind::OfShard };
             let origin = if let Command::Call(origin, _) = command { origin } else { Origin::default() };
-            commands.push(Prepared { origin, bytes: start..offset(reader), is_send: false });
+            commands.push(Prepared { origin, bytes: start..offset(reader), kind });
         }
     }
     Ok(commands)

@@ -10,7 +10,7 @@ use std::hint::black_box;
 
 use foldhash::fast::FixedState;
 use hashbrown::HashTable;
-use runnel_model::channel::{Key, Record};
+use runnel_model::channel::{Key, Record, Stream};
 use runnel_model::codec::{Malformed, Put, Reader};
 use runnel_model::config::HEARTBEAT;
 use runnel_model::ids::{LogTime, TopicId};
@@ -216,25 +216,45 @@ impl Table {
     /// As [`Table::warm`], and also for the slots' decoded records.
     #[inline]
     fn warm_records(&self, ids: &[SlotId]) {
-        self.warm_places(ids);
-        ids.iter().for_each(|&id| self.prefetch_record(id));
-    }
-
-    /// As [`Table::warm`], and also for all that leads to the slots' decoded records.
-    #[inline]
-    pub(super) fn warm_places(&self, ids: &[SlotId]) {
         self.warm(ids);
-        ids.iter()
-            .filter_map(|id| self.slots[id.0 as usize].place())
-            .for_each(|it| self.decoded.prefetch(it));
+        let places = || ids.iter().filter_map(|&id| self.place(id));
+        places().for_each(|place| self.decoded.prefetch_place(place));
+        places().for_each(|place| self.decoded.prefetch_record(place));
     }
 
-    /// Brings the decoded record of a slot that is warm into the processor's cache.
+    /// Brings into the processor's cache what some commands will need of decoded records. Each says whether it is a send,
+    /// which needs no record if its stream is open `now`.
     #[inline]
-    pub(super) fn prefetch_record(&self, id: SlotId) {
-        if let Some(record) = self.decoded(id) {
-            prefetch(record);
+    pub(super) fn warm_places(&self, places: &[(Place, bool)], now: LogTime) {
+        places.iter().for_each(|&(place, _)| self.decoded.prefetch_place(place));
+        for &(place, is_send) in places {
+            if !is_send || !self.decoded.stream(place).is_open(now) {
+                self.decoded.prefetch_record(place);
+            }
         }
+    }
+
+    /// Where a slot's record is, if it is kept decoded.
+    #[inline]
+    pub(super) fn place(&self, id: SlotId) -> Option<Place> {
+        debug_assert_ne!(self.forbidden, Some(id), "its record may be lent");
+        self.slots[id.0 as usize].place()
+    }
+
+    #[inline]
+    pub(super) fn stream_mut(&mut self, place: Place) -> &mut Stream {
+        self.decoded.stream_mut(place)
+    }
+
+    /// Gives the stream of a slot that [is streaming](Table::is_streaming), to be opened under its topic's `history`.
+    #[inline]
+    pub(super) fn begin_stream(&mut self, id: SlotId, history: u64) -> &mut Stream {
+        self.decoded.begin_stream(self.place(id).expect("it is decoded"), history)
+    }
+
+    /// Has the next send of every channel look at its record. Call it before anything but a record itself changes how that settles.
+    pub(super) fn close_streams(&mut self) {
+        self.decoded.close_streams();
     }
 
     /// As [`Table::warm`], for [`Table::peek`] and [`Table::has_record`] of some names, each in its own table.
@@ -247,7 +267,7 @@ impl Table {
         slots.iter().for_each(|&(_, slot)| prefetch(slot));
         slots.iter().for_each(|(_, slot)| prefetch(&*slot.bytes));
         for (table, slot) in slots {
-            slot.place().into_iter().for_each(|place| table.decoded.prefetch(place));
+            slot.place().into_iter().for_each(|place| table.decoded.prefetch_place(place));
         }
     }
 
@@ -357,8 +377,8 @@ impl Table {
     /// Whether the index would have a record for a slot.
     #[inline]
     pub fn has_record(&self, id: SlotId) -> bool {
-        match self.decoded(id) {
-            Some(record) => !record.is_vacant(),
+        match self.place(id) {
+            Some(place) => !self.decoded.is_vacant(place),
             None => !self.slots[id.0 as usize].encoded().is_empty(),
         }
     }
@@ -368,22 +388,21 @@ impl Table {
     pub fn encoded(&self, id: SlotId) -> Cow<'_, [u8]> {
         let Some(record) = self.decoded(id) else { return self.slots[id.0 as usize].encoded().into() };
         let mut bytes = Vec::new();
-        encode(record, &mut bytes);
+        encode(&record, &mut bytes);
         bytes.into()
     }
 
     /// A slot's record, if it is kept decoded. It has not been settled.
     #[inline]
-    pub(super) fn decoded(&self, id: SlotId) -> Option<&Record> {
-        debug_assert_ne!(self.forbidden, Some(id), "its record may be lent");
-        self.slots[id.0 as usize].place().map(|place| self.decoded.get(place))
+    pub(super) fn decoded(&self, id: SlotId) -> Option<Cow<'_, Record>> {
+        self.place(id).map(|place| self.decoded.get(place))
     }
 
     /// Puts a slot's record, which has not been settled, into `record`, and gives its topic.
     #[inline]
     pub(super) fn read(&self, id: SlotId, record: &mut Record) -> TopicId {
-        match self.decoded(id) {
-            Some(decoded) => record.copy_from(decoded),
+        match self.place(id) {
+            Some(place) => self.decoded.read(place, record),
             None => record
                 .read(self.slots[id.0 as usize].encoded())
                 .expect("a record is checked when it is loaded"),
@@ -426,7 +445,7 @@ impl Table {
 
     fn encode_if(&mut self, is_due: impl Fn(&Slot) -> bool) {
         for id in Vec::from_iter(self.decoded.owners().filter(|id| is_due(&self.slots[id.0 as usize]))) {
-            let record = self.decoded(id).expect("it owns a decoded record").clone();
+            let record = self.decoded(id).expect("it owns a decoded record").into_owned();
             self.replace(id, &record, |out| encode(&record, out));
         }
     }
@@ -582,7 +601,9 @@ impl Table {
                 None => slot.encoded(),
                 Some(place) => {
                     self.scratch.clear();
-                    encode(self.decoded.get(place), &mut self.scratch);
+                    // This closes its stream, since the next message must mark the slot as unsaved.
+                    let record = self.decoded.get_mut(place).as_ref().expect("no call is being applied");
+                    encode(record, &mut self.scratch);
                     &self.scratch
                 }
             };

@@ -98,7 +98,7 @@ fn an_extent_in_the_bucket() {
     assert_eq!(hex(&commands), format!("0000{expected}"));
 
     let mut record = Record::default();
-    record.send(&wire::Topic::default(), (2, 2), Default::default(), &mut 0).unwrap();
+    record.send(&wire::Topic::default(), (2, 2), Location::default(), &mut 0).unwrap();
     assert!(record.archive(1, extent));
     record.encode(&mut stored);
     assert!(hex(&stored).ends_with(&format!("411d{expected}0000000000")), "{}", hex(&stored));

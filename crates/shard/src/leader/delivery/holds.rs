@@ -27,7 +27,7 @@ use crate::leader::context::query::Wanted;
 use crate::leader::context::reply_to::ReplyTo;
 use crate::leader::context::timer_queue::Timer;
 use crate::leader::pools::loans::Loans;
-use crate::state::{HoldId, SlotId, Subject, Table};
+use crate::state::{HoldId, SlotId, Streamed, Subject, Table};
 use crate::timer::Due;
 
 /// The most that a hold gets in one turn, so that a long backlog shares its connection.
@@ -178,6 +178,11 @@ impl Holds {
 
     fn on(&self, table: &Table, slot: SlotId) -> impl Iterator<Item = HoldId> + use<'_> {
         std::iter::successors(Holds::first(table, slot), |&id| self.after(id))
+    }
+
+    #[inline]
+    pub fn count_on(&self, table: &Table, slot: SlotId) -> usize {
+        self.on(table, slot).count()
     }
 
     pub fn find(&self, table: &Table, slot: SlotId, group: GroupId) -> Option<HoldId> {
@@ -407,15 +412,53 @@ impl Holds {
         let mut next = Holds::first(&cx.state.table, slot);
         while let Some(id) = next {
             next = self.after(id);
-            let hold = &self[id];
-            let is_live =
-                hold.wait == Wait::Nothing && cx.has_lease() && cx.local.clients.has_room(hold.connection);
-            if is_live && self.next_step(id, record, cx) == Ok(seq) {
-                self.push_live(id, record.position(seq), message, entry, cx);
-                cx.local.counters.live_deliveries += 1;
-            } else {
-                self.wake(id, record, cx);
+            self.offer(id, record, seq, message, entry, cx);
+        }
+    }
+
+    /// The same for a message that all of the channel's groups may have. A hold that has had the one before needs no record.
+    #[inline]
+    pub fn streamed(
+        &mut self,
+        Streamed { slot, position, message, entry, .. }: Streamed,
+        cx: &mut LeaderContext,
+    ) {
+        let mut next = Holds::first(&cx.state.table, slot);
+        while let Some(id) = next {
+            next = self.after(id);
+            let Hold { wait, credit, delivered, .. } = self[id];
+            if credit > 0
+                && delivered == Position::new(position.life, position.seq - 1)
+                && self.is_live(id, cx)
+            {
+                self.push_live(id, position, message, entry, cx);
+            } else if matches!(wait, Wait::Until(_)) || wait == Wait::Nothing && credit > 0 {
+                self.offer(id, &cx.state.record(slot), position.seq, message, entry, cx);
             }
+        }
+    }
+
+    /// Whether a hold can be pushed its next message at once.
+    #[inline]
+    fn is_live(&self, id: HoldId, cx: &LeaderContext) -> bool {
+        self[id].wait == Wait::Nothing && cx.has_lease() && cx.local.clients.has_room(self[id].connection)
+    }
+
+    /// Pushes a new message if it is the hold's next, and otherwise has the hold fetch what it lacks.
+    #[inline]
+    fn offer(
+        &mut self,
+        id: HoldId,
+        record: &Record,
+        seq: u64,
+        message: &[u8],
+        entry: &Bytes,
+        cx: &mut LeaderContext,
+    ) {
+        if self.is_live(id, cx) && self.next_step(id, record, cx) == Ok(seq) {
+            self.push_live(id, record.position(seq), message, entry, cx);
+        } else {
+            self.wake(id, record, cx);
         }
     }
 
@@ -429,6 +472,7 @@ impl Holds {
         entry: &Bytes,
         cx: &mut LeaderContext,
     ) {
+        cx.local.counters.live_deliveries += 1;
         let stored = Stored::decode(message).expect("a leader encoded it");
         let Some(body) = stored.plain_body() else {
             return self.push(id, stored.to_wire(position, entry).expect("a leader encoded it"), cx);

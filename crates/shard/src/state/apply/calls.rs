@@ -58,56 +58,29 @@ impl State {
         observer: &mut impl Observer,
     ) {
         let topic = self.table.key(slot).topic;
+        if let (Action::Send(message), Some(place)) = (action, self.table.place(slot))
+            && self.send_to_stream(
+                caller,
+                (message, entry.locate(message).into()),
+                (slot, place, topic),
+                entry,
+                observer,
+            )
+        {
+            return;
+        }
         // Settling changes a record, and a call that is refused must leave the table as it was.
         let may_lend = |record: &Record| self.summary.is_settled(topic, record) && !record.has_many_writers();
         let mut lent = if streams(action) { self.table.lend_if(slot, may_lend) } else { None };
-        let is_lent = lent.is_some();
         let record = lent.as_deref_mut().unwrap_or_else(|| {
             self.table.read(slot, spare);
             self.summary.settle(topic, spare);
             spare
         });
-        match action {
-            Action::Send(message)
-                if is_lent && self.table.is_streaming(slot) && record.has_plain_backlog() =>
-            {
-                self.continue_stream(caller, message, (slot, topic, record), entry, observer)
-            }
-            _ => self.apply_call(caller, action, (slot, topic, record), entry, observer),
-        }
+        self.apply_call(caller, action, (slot, topic, record), entry, observer);
         if let Some(record) = lent {
             self.table.give_back(slot, record);
         }
-    }
-
-    /// What [`State::apply_call`] comes to for a send to the lent record of a slot that [is streaming](super::Table::is_streaming).
-    #[inline(always)]
-    fn continue_stream(
-        &mut self,
-        caller: Caller,
-        message: &[u8],
-        (slot, topic, record): (SlotId, TopicId, &mut Record),
-        entry: &Pending,
-        observer: &mut impl Observer,
-    ) {
-        let origin = caller.origin;
-        let before = if cfg!(debug_assertions) { self.counted(topic, record).1 } else { None };
-        let result = match self.sessions.may_follow(origin) {
-            true => self.send(caller, topic, record, entry.locate(message)),
-            false => Err(Code::EarlierSendRefused),
-        };
-        if let (Ok(_), Some(eras)) = (result, self.summary.eras_mut(topic)) {
-            let bytes = message.len() as u64;
-            eras.stats.add_unread_bytes(bytes);
-            debug_assert_eq!(
-                record.stats_entry(eras.topic()),
-                Some(before.expect("it has been counted").with_more_unread_bytes(bytes))
-            );
-        }
-        let outcome = result.unwrap_or_else(Outcome::Refused);
-        self.sessions.record(origin, outcome);
-        let (action, subject) = (Action::Send(message), Some(Subject { slot, record }));
-        observer.call_applied(self, Applied::plain(origin, action, outcome, subject, &entry.data));
     }
 
     #[inline(never)]
@@ -148,7 +121,7 @@ impl State {
         let (last_before, mut only_adds_messages) = (record.last, matches!(action, Action::Send(_)));
         let result = match action {
             _ if !self.sessions.may_follow(origin) => Err(Code::EarlierSendRefused),
-            Action::Send(message) => self.send(caller, topic, record, entry.locate(message)),
+            Action::Send(message) => self.send(caller, topic, record, entry.locate(message).into()),
             Action::Append(append) => {
                 let append = Append::decode(append).expect(CHECKED);
                 let (has_effects, bytes_before) = (append.effects.is_some(), record.producer_bytes());
@@ -198,6 +171,10 @@ impl State {
                 _ => Keep::Encoded,
             };
             self.put_as(form, slot, record, before);
+            // Appends come from writers that make no sends.
+            if !matches!(action, Action::Append(_)) {
+                self.open_stream(slot, topic, record);
+            }
         } else if let Some(original) = &original {
             assert_eq!(record, original, "the table's own record may have been lent to the call");
         }

@@ -4,6 +4,7 @@ mod amendments;
 mod calls;
 mod members;
 mod observer;
+mod streams;
 mod summary;
 
 use runnel_cluster::control::salvage::GENERATION_LEAP;
@@ -12,14 +13,12 @@ use runnel_model::command::{self, Action, Command, Membership};
 use runnel_model::counters::Counters;
 use runnel_model::ids::{LogTime, TopicId};
 use runnel_model::stats::Entry;
+use smallvec::SmallVec;
 
 use super::table::{Keep, WARM_AT_ONCE};
 use super::{Pending, Prepared, SlotId, State};
 pub(super) use calls::Caller;
-pub use observer::{Amendment, Applied, Observer, Subject};
-
-/// A decoded record is fetched from memory while so many calls before its own are applied.
-const RECORDS_AHEAD: usize = 3;
+pub use observer::{Amendment, Applied, Observer, Streamed, Subject};
 
 const CHECKED: &str = "an entry is checked when it is prepared";
 const MISROUTED: &str = "`apply_commands` gives each function only its own group of commands";
@@ -120,9 +119,6 @@ impl State {
                 }
                 Call(origin, action) => {
                     let (slot, caller) = (next_slot(), Caller { origin, ..std::mem::take(&mut caller) });
-                    if let Some(&later) = slots.as_slice().get(RECORDS_AHEAD - 1) {
-                        self.table.prefetch_record(later);
-                    }
                     self.apply_channel_call(caller, action, (slot, &mut spare), entry, observer);
                 }
             }
@@ -156,10 +152,13 @@ impl State {
     #[inline]
     fn warm(&self, commands: &[Prepared], slots: &[SlotId], observer: &mut impl Observer) {
         let commands = &commands[..commands.len().min(WARM_AT_ONCE)];
-        let slots = &slots[..slots.len().min(WARM_AT_ONCE + RECORDS_AHEAD)];
-        self.table.warm_places(slots);
+        let with_slots = || commands.iter().filter(|command| command.has_slot());
+        let slots = &slots[..with_slots().count()];
+        self.table.warm(slots);
         self.sessions.warm(commands.iter().map(Prepared::origin));
-        slots.iter().take(RECORDS_AHEAD).for_each(|&slot| self.table.prefetch_record(slot));
+        let place = |(command, &slot): (&Prepared, _)| Some((self.table.place(slot)?, command.is_send()));
+        let places: SmallVec<[_; WARM_AT_ONCE]> = with_slots().zip(slots).filter_map(place).collect();
+        self.table.warm_places(&places, self.summary.time);
         observer.expect(self, commands, slots);
     }
 

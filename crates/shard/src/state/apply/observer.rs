@@ -1,11 +1,11 @@
 //! What a leader is told while an entry is applied.
 
 use bytes::Bytes;
-use runnel_model::channel::Record;
+use runnel_model::channel::{Attached, Record};
 use runnel_model::command::{Action, Origin};
 use runnel_model::counters::Counters;
 use runnel_model::ids::{GroupId, SessionId, TopicId};
-use runnel_proto::Token;
+use runnel_proto::{Position, Token};
 
 use crate::state::{Outcome, Prepared, SlotId, State};
 
@@ -52,6 +52,19 @@ impl<'a> Applied<'a> {
     }
 }
 
+/// A send that its channel's stream has just taken. The channel had unread messages before it.
+#[derive(Clone, Copy)]
+pub struct Streamed<'a> {
+    pub origin: Origin,
+    pub slot: SlotId,
+    pub topic: TopicId,
+    pub position: Position,
+    pub attached: Attached,
+    pub message: &'a [u8],
+    /// The entry that `message` borrows from.
+    pub entry: &'a Bytes,
+}
+
 /// A channel as a call has left it.
 #[derive(Clone, Copy)]
 pub struct Subject<'a> {
@@ -87,6 +100,8 @@ pub trait Observer {
     fn expect(&mut self, _: &State, _: &[Prepared], _: &[SlotId]) {}
     /// The table may not have the call's record meanwhile, so take that from [`Applied::subject`].
     fn call_applied(&mut self, state: &mut State, applied: Applied);
+    /// Takes the place of [`Observer::call_applied`] for such a send.
+    fn streamed(&mut self, _: &mut State, _: Streamed) {}
     fn channel_amended(&mut self, _: &mut State, _: Subject, _: Amendment) {}
     /// All of a topic's stamps have been split for the `history` that began with this era.
     fn stamps_split(&mut self, _: &mut State, _: TopicId, _era: u32) {}
