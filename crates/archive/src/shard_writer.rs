@@ -47,7 +47,9 @@ pub fn write_shard(
     };
     let mut comparison = Comparison::begin(draft, &base);
     let mut records = PackWriter::new(draft, "records");
-    let (mut unwritten_summary, mut last) = (Some(summary.clone()), MessageRange::default());
+    // A backup has no log, and the handles may name channels that have been deleted.
+    let (mut unwritten_summary, mut last) =
+        (Some(Summary { handles: Vec::new(), ..summary.clone() }), MessageRange::default());
     loop {
         let page = source.read(Wanted::ChannelsAfter(take(&mut last)))?;
         last = page.channels.last().map(|channel| channel.retained.clone()).unwrap_or_default();

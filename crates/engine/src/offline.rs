@@ -290,6 +290,7 @@ pub fn refounded_summary(cluster: &Cluster, shard: ShardId, before: Summary) -> 
         members_changed_at: 0,
         moved_version: 0,
         disk_full: false,
+        handles: Vec::new(),
         ..before
     };
     let mut state = State::new(SpaceId(0), summary, 0);

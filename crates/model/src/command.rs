@@ -4,6 +4,7 @@
 //! entry    time (8, little-endian) | command*
 //! command  tag | fields
 //! call     (PREVIOUS | previous)? | tag | session | number | awaited | fingerprint (4, little-endian) | fields
+//! row      tag | session | number | awaited | fingerprint | number - previous, or 0 | handle (2, little-endian) | message
 //! ```
 //!
 //! A send that closely follows its previous one has that distance in its tag instead.
@@ -18,6 +19,7 @@ use crate::channel::{Death, Evidence, Extent, FailCause, Key, Lead, Overrun, for
 use crate::codec::{Malformed, Put, Reader};
 use crate::cold::ColdExtent;
 use crate::fingerprint::Fingerprint;
+use crate::handles::{Handle, PARTS, decode_binding, encode_binding};
 use crate::ids::{GroupId, LogTime, ReplicaId, SessionId, SubjectId, TopicId};
 use crate::message::Stored;
 use crate::stats::Full;
@@ -122,6 +124,12 @@ pub enum Command<'a> {
     /// shard, and otherwise before the first lead.
     MarkTimesOfDay,
     Call(Origin, Action<'a>),
+    /// From here on, the handle stands for this name.
+    Bind(Handle, Key<'a>),
+    /// From here on, the handles of this [part](Handle::part) stand for nothing.
+    Unbind(u8),
+    /// A send to the channel that a handle stands for. Its message is nameless.
+    Row(Origin, Handle, &'a [u8]),
 }
 
 /// Who made a call, and what makes it recognisable when it is retried.
@@ -137,7 +145,7 @@ pub struct Origin {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Action<'a> {
-    /// An encoded [`Stored`].
+    /// An encoded [`Stored`], which has its name unless it is a row's.
     Send(&'a [u8]),
     /// An encoded [`Append`].
     Append(&'a [u8]),
@@ -198,6 +206,9 @@ mod tag {
     pub const DESCRIBE: u8 = 7;
     pub const DESCRIBE_DIFF: u8 = 88;
     pub const TOPICS_DIFF: u8 = 89;
+    pub const BIND: u8 = 90;
+    pub const UNBIND: u8 = 91;
+    pub const ROW: u8 = 92;
     pub const RECALL: u8 = 10;
     pub const SWEPT: u8 = 11;
     pub const FULL: u8 = 12;
@@ -511,6 +522,18 @@ impl<'a> Command<'a> {
                 begin(tag::SEND, origin);
                 out.string(message);
             }
+            Command::Row(origin, handle, message) => {
+                begin(tag::ROW, Origin { previous: 0, ..origin });
+                assert!(origin.previous < origin.number, "a call follows only an earlier one");
+                out.number(if origin.previous == 0 { 0 } else { origin.number - origin.previous });
+                handle.encode(out);
+                out.string(message);
+            }
+            Command::Bind(handle, key) => {
+                out.push(tag::BIND);
+                encode_binding(out, handle, key);
+            }
+            Command::Unbind(part) => out.extend([tag::UNBIND, part]),
             Command::Call(origin, Action::Append(append)) => {
                 begin(tag::APPEND, origin);
                 out.string(append);
@@ -555,11 +578,33 @@ impl<'a> Command<'a> {
         Some((origin, message))
     }
 
+    /// Takes the next command if it is a row, and gives its fields.
+    #[inline(always)]
+    pub fn decode_row(reader: &mut Reader<'a>) -> Result<Option<(Origin, Handle, &'a [u8])>, Malformed> {
+        let [tag::ROW, rest @ ..] = reader.0 else { return Ok(None) };
+        *reader = Reader(rest);
+        let (_, mut origin) = Origin::decode(tag::ROW, reader)?;
+        if let distance @ 1.. = reader.number::<u64>()? {
+            origin.previous = origin.number.checked_sub(distance).ok_or(Malformed)?;
+        }
+        Ok(Some((origin, Handle::decode(reader)?, reader.string()?)))
+    }
+
     /// Takes the next command.
     #[inline]
     pub fn decode(reader: &mut Reader<'a>) -> Result<Command<'a>, Malformed> {
+        if let Some((origin, handle, message)) = Command::decode_row(reader)? {
+            return Ok(Command::Row(origin, handle, message));
+        }
         let tag = reader.number()?;
         match tag {
+            tag::BIND => return decode_binding(reader).map(|(handle, key)| Command::Bind(handle, key)),
+            tag::UNBIND => {
+                return Some(reader.number()?)
+                    .filter(|&part| part < PARTS)
+                    .map(Command::Unbind)
+                    .ok_or(Malformed);
+            }
             tag::OPEN => return Ok(Command::Open(reader.array()?, SubjectId(reader.number()?))),
             tag::ENTER_GENERATION => return Ok(Command::EnterGeneration),
             tag::VOID_EARLIER_OFFSETS => return Ok(Command::VoidEarlierOffsets),
@@ -658,19 +703,16 @@ impl<'a> Command<'a> {
         Ok(Command::Call(origin, action))
     }
 
-    /// The channel whose record the command needs, if it needs one.
+    /// The channel that the command names, if it names one. A row's is known only when it is applied.
     #[inline]
     pub fn key(&self) -> Result<Option<Key<'a>>, Malformed> {
         Ok(match *self {
             Command::Call(_, Action::Change(key, ..)) | Command::Recall(key, ..) => Some(key),
             Command::Touch(key) | Command::Renew(key, ..) | Command::Restamp(key, ..) => Some(key),
             Command::Archive(key, ..) | Command::Discount(key, ..) | Command::Blame(key, ..) => Some(key),
-            Command::DeathInFormat7(key, ..) => Some(key),
+            Command::DeathInFormat7(key, ..) | Command::Bind(_, key) => Some(key),
             Command::Abandon(key, ..) | Command::Acquit(key, ..) | Command::Redate(key, _) => Some(key),
-            Command::Call(_, Action::Send(message)) => {
-                let message = Stored::decode(message)?;
-                Some(Key { topic: message.topic, name: message.channel })
-            }
+            Command::Call(_, Action::Send(message)) => Some(Stored::decode(message)?.key().ok_or(Malformed)?),
             Command::Call(_, Action::Append(append)) => Some(Append::check(append)?),
             _ => None,
         })

@@ -39,6 +39,10 @@ counters! {
     committed_messages,
     /// Messages pushed straight from the entry that carried them.
     live_deliveries,
+    /// Handles that leaders have bound.
+    binds,
+    /// Sends that leaders have logged as rows.
+    rows,
     /// Messages pushed after waiting.
     backlog_deliveries,
     /// Those of them that were still in memory.

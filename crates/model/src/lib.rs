@@ -17,6 +17,7 @@ pub mod config;
 pub mod counters;
 pub mod early_dates;
 pub mod fingerprint;
+pub mod handles;
 pub mod ids;
 pub mod message;
 pub mod notes;

@@ -135,6 +135,9 @@ pub struct Summary {
     /// No extent with a single key has a message that died before this time. It is `NEVER` once no such extent is left.
     #[prost(uint64, tag = "72")]
     pub resealed_before: LogTime,
+    /// The names that [handles](crate::handles) stand for. Only the entries that follow in the same log need them.
+    #[prost(bytes = "vec", tag = "460")]
+    pub handles: Vec<u8>,
 }
 
 /// A summary remembers so many doubts about the time. Beyond that, the two that are most alike become one.
@@ -227,6 +230,7 @@ impl Summary {
             generations: self.generations.clone(),
             ended_terms: self.ended_terms.clone(),
             splits: self.splits.clone(),
+            handles: self.handles.clone(),
             topics: Vec::new(),
             cluster: None,
             verdicts: Vec::new(),

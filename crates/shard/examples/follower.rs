@@ -1,6 +1,6 @@
 //! Times what followers do with a stream's messages, without sockets or disks: `cargo run --release -p runnel-shard --example follower`.
 //!
-//! The load is that of `bench/scenarios/tokens.toml` on one node. Each entry has 4 ms of one shard's calls.
+//! The load is that of `bench/scenarios/tokens.toml` on one node. Each entry has 4 ms of one shard's calls. With the argument `rows`, sends are rows.
 
 use std::time::{Duration, Instant};
 
@@ -8,8 +8,9 @@ use runnel_model::channel::{Eras, Key};
 use runnel_model::command::{Action, Change, Command, Origin};
 use runnel_model::counters::Counters;
 use runnel_model::fingerprint::Fingerprint;
+use runnel_model::handles::Handle;
 use runnel_model::ids::{GroupId, LogTime, SessionId, SpaceId, SubjectId, TopicId};
-use runnel_model::message::{Address, Stored};
+use runnel_model::message::{Address, NameHash, Stored};
 use runnel_model::storage::EntryHeader;
 use runnel_model::summary::Summary;
 use runnel_proto::wire::{Group, Send, Topic};
@@ -40,10 +41,11 @@ struct Shard {
     /// Each session's last call, and its last call of an earlier entry.
     numbers: Vec<(u64, u64)>,
     lives: u64,
+    has_rows: bool,
 }
 
 impl Shard {
-    fn new() -> Shard {
+    fn new(has_rows: bool) -> Shard {
         let groups = vec![Group { id: 1, name: "g".into() }];
         let topic = Topic { groups, idle: 60_000, history: 2_000, ..Topic::default() };
         let summary = Summary { topics: vec![Eras::new(topic, 0)], ..Summary::default() };
@@ -53,7 +55,8 @@ impl Shard {
             ..Channel::default()
         };
         let (state, channels) = (State::new(SpaceId(1), summary, 0), (0..STREAMS).map(channel).collect());
-        let mut shard = Shard { state, channels, numbers: vec![(0, 0); SESSIONS as usize], lives: 0 };
+        let mut shard =
+            Shard { state, channels, numbers: vec![(0, 0); SESSIONS as usize], lives: 0, has_rows };
         let mut entry = 1_u64.to_le_bytes().to_vec();
         for client in 0..SESSIONS {
             Command::Open(u128::from(client).to_le_bytes(), SubjectId(0)).encode(&mut entry);
@@ -62,6 +65,9 @@ impl Shard {
             let origin = shard.origin(at);
             let attach = Action::Change(shard.key(at), GroupId(1), Token(0), Change::Attach);
             Command::Call(origin, attach).encode(&mut entry);
+            if has_rows {
+                Command::Bind(Handle(at as u16), shard.key(at)).encode(&mut entry);
+            }
         }
         shard.apply(entry);
         shard
@@ -91,8 +97,19 @@ impl Shard {
             let mut origin = self.origin(at);
             origin.previous = if origin.awaited == 0 { 0 } else { origin.number - 1 };
             message.clear();
-            Stored::encode(&mut message, TopicId(0), self.key(at).name, time, &send);
-            Command::Call(origin, Action::Send(&message)).encode(&mut entry);
+            if self.has_rows {
+                Stored::encode_nameless(
+                    &mut message,
+                    TopicId(0),
+                    NameHash::of(self.key(at).name),
+                    time,
+                    &send,
+                );
+                Command::Row(origin, Handle(at as u16), &message).encode(&mut entry);
+            } else {
+                Stored::encode(&mut message, TopicId(0), self.key(at).name, time, &send);
+                Command::Call(origin, Action::Send(&message)).encode(&mut entry);
+            }
             let channel = &mut self.channels[at];
             if channel.last.life == 0 {
                 self.lives += 1;
@@ -127,7 +144,8 @@ fn main() {
         seed = seed.wrapping_mul(6_364_136_223_846_793_005).wrapping_add(1);
         (seed >> 33) as usize
     };
-    let mut shards = Vec::from_iter((0..SHARDS).map(|_| Shard::new()));
+    let has_rows = std::env::args().any(|it| it == "rows");
+    let mut shards = Vec::from_iter((0..SHARDS).map(|_| Shard::new(has_rows)));
     let (mut applying, mut collecting, mut bytes) = (Duration::ZERO, Duration::ZERO, 0);
     for time in (ENTRY_MILLIS..=MILLIS).step_by(ENTRY_MILLIS as usize) {
         for shard in &mut shards {

@@ -47,7 +47,7 @@ pub use stream::{Attached, Stream};
 
 use crate::codec::copy_all;
 use crate::ids::{GroupId, LogTime, TopicId};
-use crate::message::Location;
+use crate::message::{Location, size_with_name};
 use crate::stats::{Entry, EntryKind};
 
 /// A record carries the locations of its newest messages. Each time `seq` reaches a multiple of this,
@@ -111,6 +111,14 @@ pub struct Added {
     pub location: Location,
     /// What limits, quotas and stats count it as.
     pub size: u32,
+}
+
+impl Added {
+    /// A nameless message of a channel whose name has so many bytes.
+    #[inline]
+    pub fn nameless(location: Location, name_bytes: usize) -> Added {
+        Added { location, size: size_with_name(location.length as usize, name_bytes) as u32 }
+    }
 }
 
 impl From<Location> for Added {

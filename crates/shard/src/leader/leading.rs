@@ -8,6 +8,7 @@ use runnel_model::stats::Full;
 use runnel_model::time::Instant;
 use runnel_proto::wire::{Cluster, Credit, Pass};
 
+use super::admission::binder::Binder;
 use super::admission::bindings::Bindings;
 use super::admission::deferred::DeferredCalls;
 use super::admission::forecasts::Forecasts;
@@ -43,6 +44,7 @@ pub struct HeldBack {
 pub struct Parts {
     pub topics: Topics,
     pub bindings: Bindings,
+    pub binder: Binder,
     pub latecomers: Latecomers,
     pub holds: Holds,
     pub follows: Follows,
@@ -67,6 +69,7 @@ impl Parts {
         Parts {
             topics: Topics::default(),
             bindings: Bindings::new(now),
+            binder: Binder::default(),
             latecomers: Latecomers::default(),
             holds: Holds::default(),
             follows: Follows::default(),

@@ -76,6 +76,7 @@ impl Standing<'_> {
             Timer::Discounts => parts.discounts.due(),
             Timer::Archiving => parts.archiving.due(),
             Timer::DeathCount => parts.deaths.due(),
+            Timer::Handles => parts.binder.due(),
             Timer::TimeEntry => self.time_entry_due(state),
         }
     }
@@ -145,6 +146,7 @@ impl Leading<'_> {
         match timer {
             Timer::Topics => parts.topics.propose_topics(cx),
             Timer::Leaps => parts.leaps.review(cx),
+            Timer::Handles => parts.binder.unbind_next(cx),
             Timer::DiskFull => self.propose_disk_full(),
             Timer::Lease => {
                 if self.standing().wants_lease(self.cx.now) {

@@ -7,6 +7,7 @@ use runnel_model::counters::Counters;
 use runnel_model::ids::{ConnectionId, GroupId, SessionId, TopicId};
 use runnel_proto::wire::effects::Group;
 use runnel_proto::{Code, Token};
+use smallvec::SmallVec;
 
 use super::Leader;
 use super::answers::to_answer;
@@ -28,9 +29,9 @@ impl Observer for Watch<'_> {
         &mut self.cx.local.counters
     }
 
-    fn expect(&mut self, state: &State, commands: &[Prepared], slots: &[SlotId]) {
+    fn expect(&mut self, state: &State, commands: &[Prepared], slots: impl Iterator<Item = SlotId>) {
         if let Some(leader) = &self.leader {
-            leader.parts.holds.warm(&state.table, slots);
+            leader.parts.holds.warm(&state.table, &SmallVec::<[_; 32]>::from_iter(slots));
             leader.parts.bindings.warm(commands.iter().map(|command| command.origin().session));
         }
     }

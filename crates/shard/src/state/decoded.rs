@@ -67,6 +67,11 @@ impl<Owner: Copy> DecodedRecords<Owner> {
     }
 
     #[inline]
+    pub fn owner(&self, place: Place) -> Option<Owner> {
+        self.entries.get(place.0.into()).map(|entry| entry.owner)
+    }
+
+    #[inline]
     fn unfolded(&self, place: Place) -> &Record {
         self.entries[place.0.into()].record.as_ref().expect("a record is not read while it is lent")
     }
@@ -106,8 +111,8 @@ impl<Owner: Copy> DecodedRecords<Owner> {
     /// Brings a record's stream and its address into the processor's cache.
     #[inline]
     pub fn prefetch_place(&self, place: Place) {
-        prefetch(self.stream(place));
-        prefetch(&self.entries[place.0.into()].history);
+        self.streams.get(usize::from(place.0)).into_iter().for_each(prefetch);
+        self.entries.get(place.0.into()).into_iter().for_each(prefetch);
     }
 
     #[inline]

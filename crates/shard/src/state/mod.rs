@@ -7,6 +7,7 @@
 mod appending;
 mod apply;
 mod decoded;
+mod handles;
 mod offspring;
 mod prepared;
 mod recent;
@@ -32,6 +33,7 @@ pub use recent::Recent;
 use runnel_model::channel::{RUN_LENGTH, Record};
 use runnel_model::codec::Malformed;
 use runnel_model::command::{self, Command, Membership};
+use runnel_model::handles::decode_bindings;
 use runnel_model::ids::{LogTime, ReplicaId, SpaceId};
 use runnel_model::message::{Address, Location};
 use runnel_model::storage::{
@@ -41,6 +43,7 @@ use runnel_model::summary::{LogEnd, Summary};
 pub use sessions::{OUTCOME_BYTES, Outcome, Recollection, Sessions, Usage, UsageSums};
 pub use table::{Eviction, HoldId, SlotId, Table};
 
+use handles::Handles;
 use runs::Runs;
 use unsaved::UnsavedParts;
 
@@ -73,6 +76,9 @@ pub struct State {
     latest: LogTime,
     /// The records that this entry has written for the first time in an era, which may have moved their resume times.
     retimed: Vec<SlotId>,
+    handles: Handles,
+    /// The channels of the rows of the entry that is being applied.
+    row_slots: Vec<SlotId>,
     pending: VecDeque<Pending>,
     /// How many of those, at the end, have not been prepared.
     unprepared: usize,
@@ -106,6 +112,8 @@ impl State {
             unreadable: None,
             latest: 0,
             retimed: Vec::new(),
+            handles: Handles::default(),
+            row_slots: Vec::new(),
             pending: VecDeque::new(),
             unprepared: 0,
             pending_bytes: 0,
@@ -132,6 +140,7 @@ impl State {
 
     /// Starts from a checkpoint, with no channel in memory.
     pub fn restore(saved: Saved, seed: u64) -> Result<State, Malformed> {
+        decode_bindings(&saved.summary.handles)?;
         let (sessions, index) = (Sessions::restore(&saved.sessions)?, saved.summary.index);
         Ok(State {
             sessions,
@@ -207,6 +216,7 @@ impl State {
         if self.is_placeholder || self.unprepared == 0 {
             return;
         }
+        self.pin_restored_handles();
         let first = self.pending.len() - std::mem::take(&mut self.unprepared);
         let mut keys = Vec::new();
         let mut key_counts: SmallVec<[usize; 32]> = SmallVec::new();
@@ -287,6 +297,7 @@ impl State {
         self.dirty_bytes
             + self.unsaved_parts.bytes()
             + self.sessions.unsaved_bytes()
+            + if self.has_changes() { self.handles.bytes() } else { 0 }
             + self.placed.len() as u64 * INDEX_ENTRY_BYTES
     }
 
@@ -304,9 +315,11 @@ impl State {
         self.unsaved_parts = UnsavedParts::default();
         self.saving_runs = self.runs.take();
         let (records, unread) = self.table.begin_saving();
+        let mut summary = self.summary.clone();
+        self.handles.encode(&self.table, &mut summary.handles);
         Changes {
             space: self.space,
-            summary: self.summary.clone(),
+            summary,
             fork: None,
             records,
             unread,

@@ -8,6 +8,7 @@ use std::ops::Range;
 use runnel_model::channel::Key;
 use runnel_model::codec::{Malformed, Reader};
 use runnel_model::command::{self, Action, Command, Membership, Origin};
+use runnel_model::handles::Handle;
 use runnel_model::message::Stored;
 use runnel_model::storage::EntryHeader;
 
@@ -23,9 +24,11 @@ pub struct Prepared {
     kind: Kind,
 }
 
+/// A slot is pinned for a `Send`, and for a command `OfChannel`.
 #[derive(Clone, Copy, PartialEq, Eq)]
-enum Kind {
+pub(super) enum Kind {
     Send,
+    Row(Handle),
     /// Any other command that names a channel.
     OfChannel,
     OfShard,
@@ -36,21 +39,16 @@ impl Prepared {
     #[inline(always)]
     pub fn command<'a>(&self, entry: &'a [u8]) -> Command<'a> {
         let bytes = &entry[self.bytes.start as usize..self.bytes.end as usize];
-        if self.is_send() {
-            return Command::Call(self.origin, Action::Send(bytes));
+        match self.kind {
+            Kind::Send => Command::Call(self.origin, Action::Send(bytes)),
+            Kind::Row(handle) => Command::Row(self.origin, handle, bytes),
+            _ => Command::decode(&mut Reader(bytes)).expect("it has been decoded before"),
         }
-        Command::decode(&mut Reader(bytes)).expect("it has been decoded before")
     }
 
     #[inline]
-    pub fn is_send(&self) -> bool {
-        self.kind == Kind::Send
-    }
-
-    /// Whether a slot has been pinned for it.
-    #[inline]
-    pub fn has_slot(&self) -> bool {
-        self.kind != Kind::OfShard
+    pub(super) fn kind(&self) -> Kind {
+        self.kind
     }
 
     /// All zero unless it is a call.
@@ -76,9 +74,14 @@ pub fn prepare<'a>(
     keys.reserve(room);
     let offset = |reader: Reader| (data.len() - reader.0.len()) as u32;
     while !reader.is_empty() {
-        if let Some((origin, message)) = Command::decode_send(&mut reader) {
-            let Stored { topic, channel, .. } = Stored::decode(message)?;
-            keys.push(Key { topic, name: channel });
+        if let Some((origin, handle, message)) = Command::decode_row(&mut reader)? {
+            if Stored::decode(message)?.key().is_some() {
+                return Err(Malformed);
+            }
+            let bytes = offset(reader) - message.len() as u32..offset(reader);
+            commands.push(Prepared { origin, bytes, kind: Kind::Row(handle) });
+        } else if let Some((origin, message)) = Command::decode_send(&mut reader) {
+            keys.push(Stored::decode(message)?.key().ok_or(Malformed)?);
             let bytes = offset(reader) - message.len() as u32..offset(reader);
             commands.push(Prepared { origin, bytes, kind: Kind::Send });
         } else {

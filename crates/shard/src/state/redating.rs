@@ -25,19 +25,23 @@ impl State {
     /// there are any. It must be committed together with the beginning of the generation.
     pub fn redating_entry(&self, committed: u64) -> Option<Vec<u8>> {
         let (mut counts, mut time) = (BTreeMap::<_, u64>::new(), self.summary.time);
-        for entry in self.pending.iter().filter(|it| it.header.index > committed && !it.header.membership) {
-            let (entry_time, commands) = command::decode_entry(&entry.data);
-            time = time.max(entry_time);
+        let mut names = BTreeMap::from_iter(self.bindings());
+        for entry in self.pending.iter().filter(|it| !it.header.membership) {
+            let ((entry_time, commands), is_in_doubt) =
+                (command::decode_entry(&entry.data), entry.header.index > committed);
+            time = if is_in_doubt { time.max(entry_time) } else { time };
             for command in commands.map_while(Result::ok) {
                 // A call that is refused counts too. That only refuses a reader who could have gone on.
-                let count = match command {
-                    Command::Call(_, Action::Send(_)) => 1,
+                let (count, key) = match command {
+                    Command::Bind(handle, key) => (0, names.insert(handle, key)),
+                    Command::Row(_, handle, _) => (1, names.get(&handle).copied()),
+                    Command::Call(_, Action::Send(_)) => (1, command.key().ok().flatten()),
                     Command::Call(_, Action::Append(bytes)) => {
-                        Append::decode(bytes).map_or(0, |it| it.terms.count)
+                        Append::decode(bytes).map_or((0, None), |it| (it.terms.count, Some(it.key)))
                     }
-                    _ => 0,
+                    _ => (0, None),
                 };
-                if let (1.., Ok(Some(key))) = (count, command.key()) {
+                if let (true, 1.., Some(key)) = (is_in_doubt, count, key) {
                     *counts.entry((key.topic, key.name)).or_default() += count;
                 }
             }

@@ -127,6 +127,15 @@ pub(super) enum Keep {
     AsItWas,
 }
 
+/// A channel that a command is about to be applied to.
+#[derive(Clone, Copy)]
+pub(super) struct Need {
+    pub slot: SlotId,
+    /// Where its record is likely to be decoded.
+    pub place: Option<Place>,
+    pub is_send: bool,
+}
+
 /// When an unused slot goes.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Eviction {
@@ -222,16 +231,27 @@ impl Table {
         places().for_each(|place| self.decoded.prefetch_record(place));
     }
 
-    /// Brings into the processor's cache what some commands will need of decoded records. Each says whether it is a send,
-    /// which needs no record if its stream is open `now`.
+    /// Brings into the processor's cache what some commands will need of decoded records. A send needs only the stream, if
+    /// that is open `now`.
     #[inline]
-    pub(super) fn warm_places(&self, places: &[(Place, bool)], now: LogTime) {
-        places.iter().for_each(|&(place, _)| self.decoded.prefetch_place(place));
-        for &(place, is_send) in places {
-            if !is_send || !self.decoded.stream(place).is_open(now) {
-                self.decoded.prefetch_record(place);
+    pub(super) fn warm_places(&self, needs: &[Need], now: LogTime) {
+        needs.iter().filter_map(|need| need.place).for_each(|place| self.decoded.prefetch_place(place));
+        let mut others = SmallVec::<[SlotId; WARM_AT_ONCE]>::new();
+        for &Need { slot, place, is_send } in needs {
+            match place.filter(|&place| self.is_at(slot, place)) {
+                Some(place) if is_send && self.decoded.stream(place).is_open(now) => continue,
+                Some(place) => self.decoded.prefetch_record(place),
+                None => {}
             }
+            others.push(slot);
         }
+        self.warm(&others);
+    }
+
+    /// Whether a slot's record is decoded at this place. That takes no look at the slot.
+    #[inline]
+    pub(super) fn is_at(&self, id: SlotId, place: Place) -> bool {
+        self.decoded.owner(place) == Some(id)
     }
 
     /// Where a slot's record is, if it is kept decoded.
@@ -320,6 +340,12 @@ impl Table {
     pub fn unpin(&mut self, id: SlotId) {
         let slot = &mut self.slots[id.0 as usize];
         slot.pins = slot.pins.checked_sub(1).expect("only a pinned slot is unpinned");
+        self.note_use(id);
+    }
+
+    #[inline]
+    pub(super) fn note_use(&mut self, id: SlotId) {
+        let slot = &mut self.slots[id.0 as usize];
         slot.flags |= USED;
         slot.used_at = self.eviction.second;
     }

@@ -99,7 +99,11 @@ impl Copies {
 
     fn has_enough(&mut self, shard: ShardId, place: (u64, u64), data: &Bytes) {
         for command in command::decode_entry(data).1 {
-            let Command::Call(origin, action) = command.expect("a leader encoded it") else { continue };
+            let (origin, action) = match command.expect("a leader encoded it") {
+                Command::Call(origin, action) => (origin, action),
+                Command::Row(origin, _, message) => (origin, Action::Send(message)),
+                _ => continue,
+            };
             let call = (shard, origin.session, origin.number);
             self.calls.insert(call);
             match action {

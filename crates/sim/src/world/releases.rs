@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 
 use runnel_client::protocol::Operation;
 use runnel_proto::NodeId;
-use runnel_proto::versions::DISK_FORMAT;
+use runnel_proto::versions::{DISK_FORMAT, ROWS_FORMAT};
 
 use super::{ClientId, Event, World};
 use crate::agenda::millis;
@@ -81,6 +81,9 @@ impl World {
 
     /// The newest format of the release with which a node starts. An operator whose old one refuses the folder starts the new one.
     pub(super) fn draw_release(&mut self, id: NodeId) -> u32 {
+        if self.setup.rows {
+            return ROWS_FORMAT;
+        }
         let is_refused = self.is_stamped(id) || self.node(id).given.stamp() > OLD;
         let Some(releases) = &mut self.releases else { return OLD };
         let is_old = releases.rarity.is_some_and(|rarity| releases.chance.one_in(rarity));
@@ -99,6 +102,9 @@ impl World {
 
     /// Call after a node's turn. It does what the driver does about formats, and says false if that has ended the process.
     pub(super) fn review_release(&mut self, id: NodeId) -> bool {
+        if self.setup.rows {
+            self.process_mut(id).expect("it is running").broker.set_stamp(ROWS_FORMAT);
+        }
         if self.releases.is_none() {
             return true;
         }

@@ -306,7 +306,7 @@ impl Pass {
     }
 }
 
-/// Looks for a dead name in the entries that only the broker can remove: verdicts on workers, and tombstones.
+/// Looks for a dead name in the entries that only the broker can remove: verdicts on workers, handles and tombstones.
 fn lingering_name(view: &View) -> Result<Option<Obstacle>, Fault> {
     for (&space, summary) in &view.catalog.summaries {
         let is_dead =
@@ -314,6 +314,12 @@ fn lingering_name(view: &View) -> Result<Option<Obstacle>, Fault> {
         for verdict in &summary.verdicts {
             if is_dead(Key { topic: TopicId(verdict.topic), name: &verdict.channel })? {
                 return Ok(Some(Obstacle::DeadWorker));
+            }
+        }
+        // A leader unbinds it within seconds, and the next checkpoint then lacks it.
+        for (_, key) in runnel_model::handles::decode_bindings(&summary.handles).unwrap_or_default() {
+            if is_dead(key)? {
+                return Ok(Some(Obstacle::Log));
             }
         }
         for entry in view.tombstones(space, Position::START) {

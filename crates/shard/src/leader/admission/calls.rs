@@ -10,8 +10,9 @@ use runnel_model::channel::FailCause;
 use runnel_model::channel::Key;
 use runnel_model::command::{Action, Change, Command, Origin};
 use runnel_model::fingerprint::Fingerprint;
+use runnel_model::handles::Handle;
 use runnel_model::ids::{ConnectionId, GroupId, TopicId};
-use runnel_model::message::Stored;
+use runnel_model::message::{NameHash, Stored};
 use runnel_model::storage::unread_key_bytes;
 use runnel_proto::limits::{MAX_AWAITED, MAX_HEADERS};
 use runnel_proto::wire::{Attach, Call, Join, Send, Suspend, call, suspend};
@@ -19,6 +20,7 @@ use runnel_proto::{Code, Error, ShardId, Token, limits};
 
 use super::appends::{answers_turns, encode_skip};
 use super::audited;
+use super::binder::Binder;
 use super::bindings::Binding;
 use super::deferred::DeferredCall;
 use super::intake::{Leave, check_intake, take_share};
@@ -351,10 +353,19 @@ impl Leading<'_> {
             return Err(Error::new(Code::MessageTooLarge, message));
         }
         check_intake(&mut self.cx)?;
+        let key = Key { topic: id, name: &call.channel };
+        let hash = Binder::is_allowed(&self.cx).then(|| NameHash::of(key.name));
+        let handle = hash.and_then(|hash| self.parts.binder.handle_of(key, hash));
         let mut message = self.cx.local.clients.spare_buffers.take();
-        Stored::encode(&mut message, id, &call.channel, self.cx.time(), send);
-        let result = self.log(reply_to, call, Action::Send(&message));
+        match hash.filter(|_| handle.is_some()) {
+            Some(hash) => Stored::encode_nameless(&mut message, id, hash, self.cx.time(), send),
+            None => Stored::encode(&mut message, id, key.name, self.cx.time(), send),
+        }
+        let result = self.log_by(handle, reply_to, call, Action::Send(&message), None);
         self.cx.local.clients.spare_buffers.give_back(message);
+        if let (Ok(()), Some(hash), None) = (&result, hash, handle) {
+            self.parts.binder.note_named_send(key, hash, &mut self.cx);
+        }
         result
     }
 
@@ -447,6 +458,19 @@ impl Leading<'_> {
         action: Action,
         unpaid: Option<Code>,
     ) -> Result<(), Error> {
+        self.log_by(None, reply_to, call, action, unpaid)
+    }
+
+    /// With a `handle`, the call is a send, and is logged as a row.
+    #[inline]
+    fn log_by(
+        &mut self,
+        handle: Option<Handle>,
+        reply_to: ReplyTo,
+        call: &Call,
+        action: Action,
+        unpaid: Option<Code>,
+    ) -> Result<(), Error> {
         self.check_load(reply_to, call)?;
         let has_messages = matches!(action, Action::Send(_) | Action::Append(_));
         let previous = if has_messages { call.previous } else { 0 };
@@ -477,10 +501,15 @@ impl Leading<'_> {
         let fingerprint = Fingerprint::using(&mut fields, call);
         self.cx.local.clients.spare_buffers.give_back(fields);
         let origin = Origin { session, number, awaited: call.awaited, fingerprint, previous };
+        let command = match (handle, action) {
+            (Some(handle), Action::Send(message)) => Command::Row(origin, handle, message),
+            _ => Command::Call(origin, action),
+        };
+        self.cx.local.counters.rows += u64::from(handle.is_some());
         if leave == Leave::default() {
-            self.cx.proposals.push(Command::Call(origin, action), due);
+            self.cx.proposals.push(command, due);
         } else {
-            self.cx.proposals.push_limited(origin, action, leave, due);
+            self.cx.proposals.push_limited(command, leave, due);
         }
         if has_messages {
             let (time, clock) = (self.cx.time(), &self.cx.view.clock);

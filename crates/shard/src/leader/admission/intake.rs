@@ -5,6 +5,7 @@ use prost::Message;
 use runnel_model::channel::{Key, Producer};
 use runnel_model::command::{Action, Change};
 use runnel_model::ids::{ConnectionId, SubjectId, TopicId};
+use runnel_model::message::{Stored, size_with_name};
 use runnel_model::storage::{INDEX_ENTRY_BYTES, unread_key_bytes};
 use runnel_proto::wire::{Call, Payer, Topic, call};
 use runnel_proto::{Code, Error, limits, wire};
@@ -210,7 +211,10 @@ fn spend_of(call: &Call, action: Action, topic: &Topic, cx: &LeaderContext) -> O
     match (action, call.kind.as_ref()?) {
         (Action::Send(message), call::Kind::Send(send)) => {
             let bytes = limits::message_bytes(&send.body, &send.headers) as u64;
-            let stored_bytes = message.len() as u64 + LOCATION_BYTES + for_record().unwrap_or(0);
+            let is_nameless = Stored::decode(message).is_ok_and(|it| it.key().is_none());
+            let size =
+                if is_nameless { size_with_name(message.len(), call.channel.len()) } else { message.len() };
+            let stored_bytes = size as u64 + LOCATION_BYTES + for_record().unwrap_or(0);
             Some((Stock::Messages, Spend { messages: 1, bytes, stored_bytes }))
         }
         (Action::Append(_), call::Kind::Append(append)) if is_heartbeat(call, append, topic, cx) => None,

@@ -2,6 +2,7 @@
 
 pub(super) mod appends;
 pub(super) mod audited;
+pub(super) mod binder;
 pub(super) mod bindings;
 pub(super) mod budget;
 pub(super) mod calls;

@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use bytes::Bytes;
-use runnel_model::command::{Action, Change, Command, Origin, TIME_BYTES};
+use runnel_model::command::{Action, Change, Command, TIME_BYTES};
 use runnel_model::ids::LogTime;
 use runnel_model::storage::MAX_ENTRY_BYTES;
 use runnel_model::summary::Summary;
@@ -131,19 +131,18 @@ impl Proposals {
     /// A `fail` must then go on, but does so without its reason.
     pub fn push_limited(
         &mut self,
-        origin: Origin,
-        mut action: Action,
+        mut call: Command,
         Leave { on_behalf_of, stores_nothing_new: as_if_full, unpaid }: Leave,
         due: Instant,
     ) {
         if as_if_full {
             self.logged_disk_full = Some(false);
-            if let Action::Change(.., Change::Fail { reason, .. }) = &mut action {
+            if let Command::Call(_, Action::Change(.., Change::Fail { reason, .. })) = &mut call {
                 *reason = "";
             }
         }
         let disk_full = |is_full| as_if_full.then_some(Command::DiskFull(is_full));
-        let (subject, call) = (on_behalf_of.map(Command::OnBehalfOf), Some(Command::Call(origin, action)));
+        let (subject, call) = (on_behalf_of.map(Command::OnBehalfOf), Some(call));
         let commands = [disk_full(true), subject, unpaid.map(Command::Unpaid), call, disk_full(false)];
         self.push_together(commands.into_iter().flatten(), due);
     }

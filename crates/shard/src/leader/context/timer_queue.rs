@@ -31,13 +31,14 @@ pub enum Timer {
     Discounts,
     Archiving,
     DeathCount,
+    Handles,
     Sessions,
     TimeEntry,
     Erasure,
 }
 
 impl Timer {
-    pub const ALL: [Timer; 25] = {
+    pub const ALL: [Timer; 26] = {
         use Timer::*;
         [
             Topics,
@@ -62,6 +63,7 @@ impl Timer {
             Discounts,
             Archiving,
             DeathCount,
+            Handles,
             Sessions,
             TimeEntry,
             Erasure,

@@ -2,13 +2,16 @@
 
 use runnel_cluster::control;
 use runnel_model::append::Append;
-use runnel_model::channel::{Cursor, Eras, NO_SESSION, RUN_LENGTH, Record, Requester};
+use runnel_model::channel::{Added, Cursor, Eras, NO_SESSION, RUN_LENGTH, Record, Requester};
 use runnel_model::command::{Action, Change, EVERY_GROUP, Origin};
+use runnel_model::handles::Handle;
 use runnel_model::ids::{GroupId, LogTime, SessionId, SubjectId, TopicId};
+use runnel_model::message::Stored;
 use runnel_proto::wire::{Paused, admin};
 use runnel_proto::{Code, Token};
 
 use super::{Applied, CHECKED, Observer, Subject};
+use crate::state::handles::Bound;
 use crate::state::table::Keep;
 use crate::state::{Outcome, Pending, SlotId, State};
 
@@ -30,6 +33,8 @@ pub(in crate::state) struct Caller {
     pub on_behalf_of: Option<SubjectId>,
     /// How the call is refused if it would store anything new.
     pub unpaid: Option<Code>,
+    /// The call is a send whose message is nameless.
+    pub is_row: bool,
 }
 
 impl State {
@@ -47,7 +52,7 @@ impl State {
         observer.call_applied(self, Applied::plain(origin, action, outcome, None, &entry.data));
     }
 
-    /// Applies a call to a channel. Unless the table lends its own record, a copy is made in `spare`.
+    /// Applies a call to a channel.
     #[inline(always)]
     pub(super) fn apply_channel_call(
         &mut self,
@@ -69,6 +74,43 @@ impl State {
         {
             return;
         }
+        self.apply_to_record(caller, action, (slot, topic, spare), entry, observer);
+    }
+
+    #[inline(always)]
+    pub(super) fn apply_row(
+        &mut self,
+        caller: Caller,
+        (handle, message): (Handle, &[u8]),
+        spare: &mut Record,
+        entry: &Pending,
+        observer: &mut impl Observer,
+    ) {
+        let Bound { slot, topic, name_bytes, place } =
+            self.handles.get(handle).expect("a leader binds a handle before it uses it");
+        debug_assert!(Stored::decode(message).is_ok_and(|it| it.matches(self.table.key(slot))));
+        self.row_slots.push(slot);
+        let added = Added::nameless(entry.locate(message), name_bytes.into());
+        if let Some(place) = place.filter(|&place| self.table.is_at(slot, place))
+            && self.send_to_stream(caller, (message, added), (slot, place, topic), entry, observer)
+        {
+            return;
+        }
+        self.apply_to_record(caller, Action::Send(message), (slot, topic, spare), entry, observer);
+        self.table.note_use(slot);
+        self.handles.note_place(handle, &self.table);
+    }
+
+    /// Unless the table lends its own record, a copy is made in `spare`.
+    #[inline(never)]
+    fn apply_to_record(
+        &mut self,
+        caller: Caller,
+        action: Action,
+        (slot, topic, spare): (SlotId, TopicId, &mut Record),
+        entry: &Pending,
+        observer: &mut impl Observer,
+    ) {
         // Settling changes a record, and a call that is refused must leave the table as it was.
         let may_lend = |record: &Record| self.summary.is_settled(topic, record) && !record.has_many_writers();
         let mut lent = if streams(action) { self.table.lend_if(slot, may_lend) } else { None };
@@ -83,7 +125,7 @@ impl State {
         }
     }
 
-    #[inline(never)]
+    #[inline(always)]
     fn apply_call(
         &mut self,
         caller: Caller,
@@ -121,6 +163,10 @@ impl State {
         let (last_before, mut only_adds_messages) = (record.last, matches!(action, Action::Send(_)));
         let result = match action {
             _ if !self.sessions.may_follow(origin) => Err(Code::EarlierSendRefused),
+            Action::Send(message) if caller.is_row => {
+                let added = Added::nameless(entry.locate(message), self.table.key(slot).name.len());
+                self.send(caller, topic, record, added)
+            }
             Action::Send(message) => self.send(caller, topic, record, entry.locate(message).into()),
             Action::Append(append) => {
                 let append = Append::decode(append).expect(CHECKED);

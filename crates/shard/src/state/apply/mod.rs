@@ -15,7 +15,8 @@ use runnel_model::ids::{LogTime, TopicId};
 use runnel_model::stats::Entry;
 use smallvec::SmallVec;
 
-use super::table::{Keep, WARM_AT_ONCE};
+use super::prepared::Kind;
+use super::table::{Keep, Need, WARM_AT_ONCE};
 use super::{Pending, Prepared, SlotId, State};
 pub(super) use calls::Caller;
 pub use observer::{Amendment, Applied, Observer, Streamed, Subject};
@@ -30,13 +31,13 @@ impl State {
         if self.pending.front()?.header.index <= committed {
             self.prepare();
         }
-        if self.unreadable.is_some() || self.is_placeholder {
+        if self.unreadable.is_some() || self.is_placeholder || !self.handles.are_loaded(&self.table) {
             return None;
         }
         let ready = |entry: &mut Pending| {
             entry.header.index <= committed && entry.slots.iter().all(|&slot| self.table.is_loaded(slot))
         };
-        let entry = self.pending.pop_front_if(ready)?;
+        let mut entry = self.pending.pop_front_if(ready)?;
         if entry.header.term >= self.summary.term + GENERATION_LEAP {
             self.begin_generation(entry.header.term);
         }
@@ -60,6 +61,8 @@ impl State {
             _ => {}
         }
         self.release(&entry);
+        entry.slots.extend_from_slice(&self.row_slots);
+        self.row_slots.clear();
         self.calls_applied += entry.slots.len() as u64;
         observer.counters().calls_applied += entry.slots.len() as u64;
         let newly_unsaved = self.table.dirty().len() - unsaved_records;
@@ -112,6 +115,12 @@ impl State {
                 Abandon(..) | Blame(..) | DeathInFormat7(..) => {
                     self.apply_death(command, next_slot(), observer)
                 }
+                Bind(handle, _) => self.handles.bind(handle, next_slot(), &mut self.table),
+                Unbind(part) => self.handles.unbind(part, &mut self.table),
+                Row(origin, handle, message) => {
+                    let caller = Caller { origin, is_row: true, ..std::mem::take(&mut caller) };
+                    self.apply_row(caller, (handle, message), &mut spare, entry, observer);
+                }
                 OnBehalfOf(subject) => caller.on_behalf_of = Some(subject),
                 Unpaid(code) => caller.unpaid = Some(code),
                 Call(origin, action @ (Action::Admin(_) | Action::Release)) => {
@@ -152,14 +161,26 @@ impl State {
     #[inline]
     fn warm(&self, commands: &[Prepared], slots: &[SlotId], observer: &mut impl Observer) {
         let commands = &commands[..commands.len().min(WARM_AT_ONCE)];
-        let with_slots = || commands.iter().filter(|command| command.has_slot());
-        let slots = &slots[..with_slots().count()];
-        self.table.warm(slots);
+        self.table.warm(
+            &slots[..commands.iter().filter(|it| matches!(it.kind(), Kind::Send | Kind::OfChannel)).count()],
+        );
         self.sessions.warm(commands.iter().map(Prepared::origin));
-        let place = |(command, &slot): (&Prepared, _)| Some((self.table.place(slot)?, command.is_send()));
-        let places: SmallVec<[_; WARM_AT_ONCE]> = with_slots().zip(slots).filter_map(place).collect();
-        self.table.warm_places(&places, self.summary.time);
-        observer.expect(self, commands, slots);
+        let (mut named, mut needs) = (slots.iter(), SmallVec::<[Need; WARM_AT_ONCE]>::new());
+        for command in commands {
+            needs.extend(match command.kind() {
+                Kind::OfShard => None,
+                Kind::Row(handle) => {
+                    self.handles.get(handle).map(|it| Need { slot: it.slot, place: it.place, is_send: true })
+                }
+                kind => named.next().map(|&slot| Need {
+                    slot,
+                    place: self.table.place(slot),
+                    is_send: kind == Kind::Send,
+                }),
+            });
+        }
+        self.table.warm_places(&needs, self.summary.time);
+        observer.expect(self, commands, needs.iter().map(|need| need.slot));
     }
 
     /// A settled record's topic, and what the stats have of it.

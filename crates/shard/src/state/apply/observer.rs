@@ -97,7 +97,7 @@ pub enum Amendment {
 pub trait Observer {
     fn counters(&mut self) -> &mut Counters;
     /// These commands come next, on these slots.
-    fn expect(&mut self, _: &State, _: &[Prepared], _: &[SlotId]) {}
+    fn expect(&mut self, _: &State, _: &[Prepared], _: impl Iterator<Item = SlotId>) {}
     /// The table may not have the call's record meanwhile, so take that from [`Applied::subject`].
     fn call_applied(&mut self, state: &mut State, applied: Applied);
     /// Takes the place of [`Observer::call_applied`] for such a send.

@@ -1,0 +1,128 @@
+//! Gives [handles](runnel_model::handles) to the channels that are streaming, and takes them back.
+//!
+//! A channel gets one at its second send in a short time. The parts are unbound in turn, so no handle lasts for more than
+//! a few seconds, and a channel that is still streaming then gets another.
+//!
+//! A handle is used only behind its `Bind` and ahead of its part's next `Unbind`, and all of those reach the log in their order or not
+//! at all. So nothing here waits for an entry to be applied, and a new leader needs to know nothing of the old one's handles.
+
+use std::time::Duration;
+
+use runnel_model::channel::Key;
+use runnel_model::command::Command;
+use runnel_model::handles::{Handle, MAX_HANDLES, PARTS};
+use runnel_model::ids::{Map, TopicId};
+use runnel_model::message::NameHash;
+use runnel_model::time::Instant;
+use runnel_proto::versions::ROWS_FORMAT;
+use smallvec::SmallVec;
+
+use crate::leader::context::LeaderContext;
+use crate::leader::context::timer_queue::Timer;
+use crate::timer::Due;
+
+/// One part is unbound in each period. Two sends in the same period, or in consecutive ones, count as a stream.
+const PERIOD: Duration = Duration::from_millis(250);
+/// So many of the latest channels without a handle are remembered, at best.
+const SIGHTINGS: usize = 1_024;
+
+/// A bound name. It is kept beside the others, since a leader compares one for each send.
+struct Name(SmallVec<[u8; 64]>);
+
+#[derive(Clone, Copy, Default)]
+struct Sighting {
+    /// The bits of the name's hash that do not choose its place.
+    tag: u16,
+    period: u16,
+}
+
+#[derive(Default)]
+pub struct Binder {
+    /// Of several names with one hash, only the first gets a handle.
+    by_hash: Map<(TopicId, u32), Handle>,
+    /// By handle.
+    names: Vec<Name>,
+    free: Vec<Handle>,
+    sightings: Vec<Sighting>,
+    /// A bit for each part that may have bound handles.
+    bound_parts: u16,
+    /// Whether those of earlier leaders have been added to them.
+    has_inherited: bool,
+    next_part: u8,
+    unbinds_at: Instant,
+}
+
+impl Binder {
+    /// Whether every replica of the shard can apply rows, and will stay able to.
+    #[inline]
+    pub fn is_allowed(cx: &LeaderContext) -> bool {
+        cx.view.cluster.format() >= ROWS_FORMAT
+    }
+
+    #[inline]
+    pub fn handle_of(&self, key: Key, hash: NameHash) -> Option<Handle> {
+        let handle = *self.by_hash.get(&(key.topic, hash.0))?;
+        (self.names[usize::from(handle.0)].0[..] == *key.name).then_some(handle)
+    }
+
+    /// Call when a send has been logged under its channel's name.
+    pub fn note_named_send(&mut self, key: Key, hash: NameHash, cx: &mut LeaderContext) {
+        // Nobody is charged for a `Bind`, so there are none while room is rationed.
+        if cx.rate_limit.is_in_force() || !self.is_seen_again(hash, cx.now) {
+            return;
+        }
+        if self.by_hash.len() == MAX_HANDLES || self.by_hash.contains_key(&(key.topic, hash.0)) {
+            return;
+        }
+        let handle = self.free.pop().unwrap_or_else(|| {
+            self.names.push(Name(SmallVec::new()));
+            Handle(self.names.len() as u16 - 1)
+        });
+        self.names[usize::from(handle.0)] = Name(key.name.into());
+        self.by_hash.insert((key.topic, hash.0), handle);
+        if self.bound_parts == 0 {
+            (self.next_part, self.unbinds_at) = ((handle.part() + 1) % PARTS, cx.now + PERIOD);
+            cx.timers.arm(Timer::Handles);
+        }
+        self.bound_parts |= 1 << handle.part();
+        cx.local.counters.binds += 1;
+        cx.proposals.push(Command::Bind(handle, key), cx.now);
+    }
+
+    fn is_seen_again(&mut self, hash: NameHash, now: Instant) -> bool {
+        self.sightings.resize(SIGHTINGS, Sighting::default());
+        let period = (now.since(Instant::ZERO).as_millis() / PERIOD.as_millis()) as u16;
+        let new = Sighting { tag: (hash.0 >> 16) as u16, period };
+        let old = std::mem::replace(&mut self.sightings[hash.0 as usize % SIGHTINGS], new);
+        old.tag == new.tag && new.period.wrapping_sub(old.period) <= 1
+    }
+
+    pub fn due(&self) -> Due {
+        if self.bound_parts == 0 && self.has_inherited {
+            Due::Never
+        } else {
+            Due::AnyTickFrom(self.unbinds_at)
+        }
+    }
+
+    /// Unbinds the next part. A leader's timers fire only once all earlier entries have been applied.
+    pub fn unbind_next(&mut self, cx: &mut LeaderContext) {
+        if !std::mem::replace(&mut self.has_inherited, true) {
+            cx.state.bindings().for_each(|(handle, _)| self.bound_parts |= 1 << handle.part());
+        }
+        let part = self.next_part;
+        (self.next_part, self.unbinds_at) = ((part + 1) % PARTS, cx.now + PERIOD);
+        if self.bound_parts & 1 << part == 0 {
+            return;
+        }
+        self.bound_parts &= !(1 << part);
+        self.free
+            .extend(self.by_hash.extract_if(|_, handle| handle.part() == part).map(|(_, handle)| handle));
+        // The lowest are used first, so that replicas' tables stay short.
+        self.free.sort_unstable_by(|one, other| other.cmp(one));
+        cx.proposals.push(Command::Unbind(part), cx.now + cx.view.config.commit_delay);
+        if self.bound_parts == 0 {
+            *self = Binder { has_inherited: true, ..Binder::default() };
+        }
+    }
+}
