@@ -3,6 +3,10 @@
 //! Every call says which is the oldest that its client still awaits, so a session holds about as
 //! many outcomes as the client has calls in flight, however long it lives. An outcome is never dropped while it
 //! is awaited. The memory is bounded by the leader instead, which refuses new calls by the [`Usage`] counted here.
+//!
+//! Nearly every outcome is dropped within milliseconds, unread. So it first goes to a *ring* that all sessions share, which is
+//! written in order, and dropping it there is only arithmetic. Those that are still awaited are *filed* in their sessions when the
+//! ring is full, and before a checkpoint. When that happens differs between replicas, and makes no difference to any answer.
 
 use std::collections::VecDeque;
 
@@ -16,12 +20,18 @@ use runnel_model::storage::INDEX_ENTRY_BYTES;
 use runnel_proto::limits::RESERVED_OUTCOMES;
 use runnel_proto::wire::Paused;
 use runnel_proto::{Code, Position, Token};
+use smallvec::SmallVec;
 
 use crate::prefetch::prefetch;
 
 /// About what a checkpoint writes for a session, and for each of its outcomes.
 const SESSION_BYTES: u64 = INDEX_ENTRY_BYTES + 32;
 pub const OUTCOME_BYTES: u64 = 16;
+
+/// The ring is emptied when it has so many outcomes.
+const RING_OUTCOMES: usize = 4_096;
+/// A session files its outcomes when it has so many in the ring, since a lookup goes through them one by one.
+const MAX_UNFILED: u16 = 64;
 
 /// What came of a call. Every replica comes to the same.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -96,6 +106,15 @@ impl Remembered {
     fn distance_below(&self, last: u64) -> u64 {
         (last as u32).wrapping_sub(self.number).into()
     }
+}
+
+/// An outcome in the ring. Its number follows from its place in its session's chain.
+#[derive(Clone, Copy)]
+struct Unfiled {
+    fingerprint: Fingerprint,
+    /// The place of its session's outcome before it.
+    previous: u16,
+    outcome: Outcome,
 }
 
 /// What some sessions take up in memory.
@@ -185,18 +204,27 @@ impl UsageSums {
     }
 }
 
+/// The fields that each call needs come first.
 #[derive(Debug, Default, PartialEq)]
+#[repr(C)]
 struct Session {
-    client: ClientId,
-    subject: SubjectId,
     /// The highest call that has been applied.
     last: u64,
     /// The outcomes of calls below this one have been dropped.
     oldest_awaited: u64,
-    outcomes: VecDeque<Remembered>,
+    subject: SubjectId,
     /// At least so many of the last outcomes are successes with consecutive numbers, which spares a look at them.
     streak: u32,
+    /// So many of the last outcomes are in the ring. They have consecutive numbers, up to `last`.
+    unfiled: u16,
+    /// The place in the ring of the last of those.
+    newest: u16,
     dirty: bool,
+    /// Whether it is among [`Sessions::in_ring`].
+    is_in_ring: bool,
+    /// The earlier outcomes.
+    outcomes: VecDeque<Remembered>,
+    client: ClientId,
 }
 
 #[derive(Default)]
@@ -204,6 +232,9 @@ pub struct Sessions {
     by_id: Map<SessionId, Session>,
     by_client: Map<ClientId, SessionId>,
     sums: UsageSums,
+    ring: Vec<Unfiled>,
+    /// The sessions that may have outcomes in it.
+    in_ring: Vec<SessionId>,
     dirty: Vec<SessionId>,
     /// What the next checkpoint must write for those.
     dirty_bytes: u64,
@@ -235,7 +266,7 @@ impl Sessions {
         let Some(session) = self.by_id.get(&id).filter(|session| number >= session.oldest_awaited) else {
             return Recollection::GivenUp;
         };
-        match session.find(number) {
+        match session.find(number, &self.ring) {
             Some(call) if call.fingerprint == fingerprint => Recollection::Applied(call.outcome),
             Some(_) => Recollection::OtherCall,
             None => Recollection::NeverApplied,
@@ -249,9 +280,10 @@ impl Sessions {
     }
 
     /// Whether a call is known to have succeeded, which may have been earlier in the entry that is being applied.
+    #[inline]
     fn has_succeeded(&self, id: SessionId, number: u64) -> bool {
         self.by_id.get(&id).is_some_and(|session| {
-            let is_found = || session.find(number).is_some_and(|call| call.outcome.is_success());
+            let is_found = || session.find(number, &self.ring).is_some_and(|call| call.outcome.is_success());
             let is_in_streak = session.last.wrapping_sub(number) < session.streak.into();
             debug_assert!(!is_in_streak || is_found());
             is_in_streak || is_found()
@@ -277,15 +309,13 @@ impl Sessions {
     /// How many more outcomes a session could take without using more than it does now, once it had dropped
     /// those of the calls below `oldest_awaited`.
     pub fn room_in(&self, id: SessionId, oldest_awaited: u64) -> usize {
-        let Some(Session { outcomes, last, .. }) = self.by_id.get(&id) else { return 0 };
-        let dropped = outcomes.partition_point(|call| last - call.distance_below(*last) < oldest_awaited);
-        dropped + (RESERVED_OUTCOMES as usize).saturating_sub(outcomes.len())
+        let Some(session) = self.by_id.get(&id) else { return 0 };
+        session.len().max(RESERVED_OUTCOMES as usize) - session.len_from(oldest_awaited)
     }
 
     /// How many outcomes a session would keep if it dropped those of the calls below `oldest_awaited`.
     pub fn outcomes_from(&self, id: SessionId, oldest_awaited: u64) -> usize {
-        let Some(Session { outcomes, last, .. }) = self.by_id.get(&id) else { return 0 };
-        outcomes.len() - outcomes.partition_point(|call| last - call.distance_below(*last) < oldest_awaited)
+        self.by_id.get(&id).map_or(0, |session| session.len_from(oldest_awaited))
     }
 
     /// Whether the next checkpoint will write a session.
@@ -317,40 +347,39 @@ impl Sessions {
         }
     }
 
-    /// Brings sessions into the processor's cache, with the outcomes that their next calls will drop and follow.
+    /// Brings sessions into the processor's cache, with any filed outcomes that their next calls will drop.
     /// An entry's calls are of many sessions, and in a loop as short as this their misses overlap.
     #[inline]
     pub fn warm<'a>(&self, calls: impl Iterator<Item = &'a Origin>) {
         for origin in calls {
             let Some(session) = self.by_id.get(&origin.session) else { continue };
-            prefetch(session);
-            if let (Some(oldest), Some(newest)) = (session.outcomes.front(), session.outcomes.back()) {
-                prefetch(oldest);
-                prefetch(newest);
-            }
+            session.outcomes.front().into_iter().for_each(prefetch);
         }
     }
 
     /// Remembers a call's outcome, and drops those that the call says are no longer awaited.
     #[inline]
     pub fn record(&mut self, origin: Origin, outcome: Outcome) {
+        if self.ring.len() == RING_OUTCOMES {
+            self.file_all();
+        }
         // A leader begins only once all earlier entries are applied, and keeps track from there.
         let session = self.by_id.get_mut(&origin.session).expect("a leader proposes only for open sessions");
         assert!(origin.number > session.last, "a leader proposes no call twice");
         let usage_before = session.usage();
         self.dirty_bytes -= session.unsaved_bytes();
-        let before = std::mem::replace(&mut session.last, origin.number);
-        let oldest_awaited = origin.number.saturating_sub(origin.awaited.into());
-        session.oldest_awaited = session.oldest_awaited.max(oldest_awaited);
-        let is_given_up = |call: &mut Remembered| before - call.distance_below(before) < oldest_awaited;
-        while session.outcomes.pop_front_if(is_given_up).is_some() {}
-        let (number, fingerprint) = (origin.number as u32, origin.fingerprint);
-        session.outcomes.push_back(Remembered { number, fingerprint, outcome });
-        let streak = if origin.number == before + 1 { session.streak + 1 } else { 1 };
-        session.streak = if outcome.is_success() { streak.min(session.outcomes.len() as u32) } else { 0 };
-        // The budget counts outcomes and not capacity, so a burst's room is given back as soon as its outcomes go.
-        if session.outcomes.capacity() > 4 * session.outcomes.len().max(RESERVED_OUTCOMES as usize) {
-            session.outcomes.shrink_to(2 * session.outcomes.len().max(RESERVED_OUTCOMES as usize));
+        session.drop_before(origin.number.saturating_sub(origin.awaited.into()));
+        let is_next = origin.number == session.last + 1;
+        if !is_next || session.unfiled == MAX_UNFILED {
+            session.file(&self.ring);
+        }
+        let previous = std::mem::replace(&mut session.newest, self.ring.len() as u16);
+        self.ring.push(Unfiled { fingerprint: origin.fingerprint, previous, outcome });
+        (session.last, session.unfiled) = (origin.number, session.unfiled + 1);
+        let streak = if is_next { session.streak + 1 } else { 1 };
+        session.streak = if outcome.is_success() { streak.min(session.len() as u32) } else { 0 };
+        if !std::mem::replace(&mut session.is_in_ring, true) {
+            self.in_ring.push(origin.session);
         }
         if session.usage() != usage_before {
             self.sums.replace(session.subject, usage_before, session.usage());
@@ -361,13 +390,32 @@ impl Sessions {
         self.dirty_bytes += session.unsaved_bytes();
     }
 
+    /// Empties the ring.
+    #[inline(never)]
+    fn file_all(&mut self) {
+        for id in self.in_ring.drain(..) {
+            if let Some(session) = self.by_id.get_mut(&id) {
+                session.file(&self.ring);
+                session.is_in_ring = false;
+            }
+        }
+        self.ring.clear();
+    }
+
     /// Every session as a checkpoint stores it.
-    pub fn encode_all(&self) -> Vec<(SessionId, Bytes)> {
+    pub fn encode_all(&mut self) -> Vec<(SessionId, Bytes)> {
+        self.file_all();
         self.by_id.iter().map(|(&id, session)| (id, session.encode())).collect()
     }
 
     /// The sessions that have changed, for a checkpoint. One that was forgotten has no bytes.
     pub fn take_changed(&mut self) -> Vec<(SessionId, Bytes)> {
+        // A shard that has fallen quiet gives the ring's memory back.
+        let has_been_quiet = self.dirty.is_empty();
+        self.file_all();
+        if has_been_quiet {
+            (self.ring, self.in_ring) = Default::default();
+        }
         self.dirty_bytes = 0;
         let encode = |session: &mut Session| {
             session.dirty = false;
@@ -379,14 +427,63 @@ impl Sessions {
 }
 
 impl Session {
+    /// How many outcomes it has.
+    #[inline]
+    fn len(&self) -> usize {
+        self.outcomes.len() + usize::from(self.unfiled)
+    }
+
+    /// How many of those are of the calls from `number` on.
+    fn len_from(&self, number: u64) -> usize {
+        let earlier =
+            self.outcomes.partition_point(|call| self.last - call.distance_below(self.last) < number);
+        self.outcomes.len() - earlier + usize::from(self.unfiled_from(number))
+    }
+
+    #[inline]
+    fn unfiled_from(&self, number: u64) -> u16 {
+        (self.last + 1).saturating_sub(number).min(self.unfiled.into()) as u16
+    }
+
+    #[inline]
+    fn drop_before(&mut self, oldest_awaited: u64) {
+        self.oldest_awaited = self.oldest_awaited.max(oldest_awaited);
+        self.unfiled = self.unfiled_from(oldest_awaited);
+        if !self.outcomes.is_empty() {
+            let is_given_up =
+                |call: &mut Remembered| self.last - call.distance_below(self.last) < oldest_awaited;
+            while self.outcomes.pop_front_if(is_given_up).is_some() {}
+            // The budget counts outcomes and not capacity, so a burst's room is given back as soon as its outcomes go.
+            if self.outcomes.capacity() > 4 * self.len().max(RESERVED_OUTCOMES as usize) {
+                self.outcomes.shrink_to(2 * self.len().max(RESERVED_OUTCOMES as usize));
+            }
+        }
+    }
+
+    /// Its outcomes in the ring, the last one first.
+    fn unfiled<'a>(&self, ring: &'a [Unfiled]) -> impl Iterator<Item = Remembered> + use<'a> {
+        let (mut place, last) = (self.newest, self.last as u32);
+        (0..self.unfiled).map(move |distance| {
+            let Unfiled { fingerprint, previous, outcome } = ring[usize::from(place)];
+            place = previous;
+            Remembered { number: last.wrapping_sub(distance.into()), fingerprint, outcome }
+        })
+    }
+
+    fn file(&mut self, ring: &[Unfiled]) {
+        let unfiled = SmallVec::<[_; MAX_UNFILED as usize]>::from_iter(self.unfiled(ring));
+        self.outcomes.extend(unfiled.iter().rev());
+        self.unfiled = 0;
+    }
+
     #[inline]
     fn unsaved_bytes(&self) -> u64 {
-        if self.dirty { SESSION_BYTES + self.outcomes.len() as u64 * OUTCOME_BYTES } else { 0 }
+        if self.dirty { SESSION_BYTES + self.len() as u64 * OUTCOME_BYTES } else { 0 }
     }
 
     #[inline]
     fn usage(&self) -> Usage {
-        Usage { sessions: 1, outcomes: (self.outcomes.len() as u64).saturating_sub(RESERVED_OUTCOMES.into()) }
+        Usage { sessions: 1, outcomes: (self.len() as u64).saturating_sub(RESERVED_OUTCOMES.into()) }
     }
 }
 
@@ -395,12 +492,16 @@ impl Session {
     /// Few calls take a number and no entry, so a call's place can mostly be guessed.
     #[inline]
     fn guess(&self, number: u64) -> Option<&Remembered> {
-        let from_end = usize::try_from(self.last.checked_sub(number)?).ok()?;
+        let from_end = usize::try_from((self.last - u64::from(self.unfiled)).checked_sub(number)?).ok()?;
         self.outcomes.get(self.outcomes.len().checked_sub(1)?.checked_sub(from_end)?)
     }
 
     /// The call that was applied under a number, unless its outcome has been dropped.
-    fn find(&self, number: u64) -> Option<Remembered> {
+    fn find(&self, number: u64, ring: &[Unfiled]) -> Option<Remembered> {
+        let distance = self.last.checked_sub(number)?;
+        if distance < self.unfiled.into() {
+            return self.unfiled(ring).nth(distance as usize);
+        }
         let number_of = |call: &Remembered| self.last - call.distance_below(self.last);
         if let Some(&call) = self.guess(number).filter(|call| number_of(call) == number) {
             return Some(call);
@@ -409,6 +510,7 @@ impl Session {
     }
 
     fn encode(&self) -> Bytes {
+        assert_eq!(self.unfiled, 0, "its outcomes have been filed");
         let mut out = self.client.to_vec();
         out.number(self.subject.0);
         out.number(self.last);
@@ -469,6 +571,8 @@ impl Session {
 
 #[cfg(test)]
 mod tests {
+    use std::collections::BTreeMap;
+
     use super::*;
     use proptest::prelude::*;
     use runnel_proto::wire::Appended;
@@ -489,6 +593,39 @@ mod tests {
                 for previous in 1..=number + 1 {
                     let is_known = sessions.recall(session, previous, PRINT) == Recollection::Applied(Outcome::Done);
                     prop_assert_eq!(sessions.may_follow(Origin { previous, ..origin }), is_known);
+                }
+            }
+        }
+
+        #[test]
+        fn sessions_have_exactly_the_outcomes_that_are_awaited_whenever_the_ring_is_emptied(
+            seed: u64, most_awaited in prop_oneof![1..12u64, 60..5_000u64], rarity in prop_oneof![2..30u64, Just(1 << 20)],
+        ) {
+            let mut random = seed;
+            let mut below = |limit: u64| {
+                random = random.wrapping_mul(6_364_136_223_846_793_005).wrapping_add(1);
+                (random >> 33) % limit
+            };
+            let (mut sessions, mut models) = (Sessions::default(), [(); 3].map(|()| (0, BTreeMap::new())));
+            (0..3).for_each(|at| sessions.open(SessionId(at), [at as u8; 16], SubjectId(at % 2)));
+            for _ in 0..RING_OUTCOMES + 500 {
+                let session = SessionId(below(3));
+                let (last, model) = &mut models[session.0 as usize];
+                *last += 1 + u64::from(below(rarity) == 0);
+                let (number, awaited) = (*last, most_awaited - below(2));
+                let outcome = if below(rarity) == 0 { Outcome::Refused(Code::Unread) } else { Outcome::Sent(Position::new(session.0, number)) };
+                sessions.record(Origin { session, number, awaited: awaited as u32, fingerprint: PRINT, previous: 0 }, outcome);
+                *model = model.split_off(&number.saturating_sub(awaited));
+                model.insert(number, outcome);
+
+                let asked = (number + 1).saturating_sub(below(most_awaited.min(100) + 3)).max(1);
+                let recalled = match sessions.recall(session, asked, PRINT) { Recollection::Applied(it) => Some(it), _ => None };
+                prop_assert_eq!(recalled, model.get(&asked).copied());
+                prop_assert_eq!(sessions.may_follow(Origin { session, previous: asked, ..Origin::default() }), recalled.is_some_and(Outcome::is_success));
+                prop_assert_eq!(sessions.outcomes_from(session, asked), model.range(asked..).count());
+                prop_assert_eq!(sessions.usage(session).unwrap().1.outcomes, model.len().saturating_sub(RESERVED_OUTCOMES as usize) as u64);
+                if below(20 * rarity) == 0 {
+                    sessions = Sessions::restore(&sessions.encode_all()).unwrap();
                 }
             }
         }
