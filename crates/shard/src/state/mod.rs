@@ -12,6 +12,8 @@ mod offspring;
 mod prepared;
 mod recent;
 mod redating;
+#[cfg(test)]
+mod rows_tests;
 mod runs;
 mod sessions;
 mod table;

@@ -115,7 +115,10 @@ impl State {
                 Abandon(..) | Blame(..) | DeathInFormat7(..) => {
                     self.apply_death(command, next_slot(), observer)
                 }
-                Bind(handle, _) => self.handles.bind(handle, next_slot(), &mut self.table),
+                Bind(handle, _) => {
+                    self.summary.has_nameless = true;
+                    self.handles.bind(handle, next_slot(), &mut self.table);
+                }
                 Unbind(part) => self.handles.unbind(part, &mut self.table),
                 Row(origin, handle, message) => {
                     let caller = Caller { origin, is_row: true, ..std::mem::take(&mut caller) };
