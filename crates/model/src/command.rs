@@ -132,6 +132,9 @@ pub enum Command<'a> {
     Row(Origin, Handle, &'a [u8]),
 }
 
+/// Those of a [`Command::Row`].
+pub type RowFields<'a> = (Origin, Handle, &'a [u8]);
+
 /// Who made a call, and what makes it recognisable when it is retried.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Origin {
@@ -580,7 +583,7 @@ impl<'a> Command<'a> {
 
     /// Takes the next command if it is a row, and gives its fields.
     #[inline(always)]
-    pub fn decode_row(reader: &mut Reader<'a>) -> Result<Option<(Origin, Handle, &'a [u8])>, Malformed> {
+    pub fn decode_row(reader: &mut Reader<'a>) -> Result<Option<RowFields<'a>>, Malformed> {
         let [tag::ROW, rest @ ..] = reader.0 else { return Ok(None) };
         *reader = Reader(rest);
         let (_, mut origin) = Origin::decode(tag::ROW, reader)?;
