@@ -23,3 +23,20 @@ A topic of under 256 records is always judged exactly. A change of a topic's set
 So a pass makes reclaiming forget its scans. The mutant `erasure-outrun-by-an-old-scan` has the case.
 
 A pass itself read a name only if its scan might be older than the message. It now scans again, and a scan knows that it is current by its spaces' log indexes. So erasure no longer reads a message to judge it, and its retry after a damaged one has gone.
+
+## Results
+
+`scripts/background-work 500 erase free` at 80,000 a second, with one debug build of an early version of rows, in formats 8 and 9 alternately. It had 8 cores of a crowded machine, and the host stole under 0.2 cores.
+With rows, 98% of the messages were nameless. We had time for two runs each.
+
+| | Named | Nameless |
+|---|---|---|
+| Stored, MB | 466, 467 | 436, 436 |
+| Records scanned in the whole run | 53,928, 46,028 | 39,508, 38,912 |
+| 0.1% deleted and erased: CPU, ms | 481, 420 | 378, 436 |
+| History lowered: ms | 8,183, 7,539 | 8,836, 8,137 |
+| CPU, ms | 562, 547 | 597, 645 |
+| Read, MB | 23, 20 | 80, 79 |
+
+So a key from life to name is not needed at this size. The further reading is probably [measuring](3880-nameless-messages-in-the-store.md#sizes), though we did not separate it.
+The run has only 5,500 channels. Millions of them, where a scan is dear, were not measured.

@@ -21,3 +21,20 @@ The file has a checksum and is never synced. If it is missing or wrong, the segm
 Erasure removes the file before it zeroes anything. The hashes would be wrong, and would let someone with the disk confirm a guess at an erased sector. A start removes those of stripped segments, in case the removal was not durable.
 
 **What is weaker.** A sector that has rotted unseen in the old segment no longer has its hash. If a crash then tears a batch, and that is the only sector that it missed, the start takes the tear for damage. That costs a transfer, and never a wrong answer.
+
+## Results
+
+`examples/log.rs` with three logs of 150 MB/s for 3 s, before and after alternately, in debug builds on 8 cores of a crowded machine. The host stole at most 0.11 cores. Its new last argument keeps segments for 2 s and drops them from the
+page cache, which stands in for the hour.
+
+| | Before | After |
+|---|---|---|
+| **Cached files:** CPU seconds | 6.7, 6.9, 6.7 | 6.4, 6.4, 6.3 |
+| A batch's p50, ms | 0.43, 0.32, 0.29 | 0.42, 0.30, 0.38 |
+| **Uncached files:** recycled, of 32 in each log | 0 | 19, which is all after the warm-up |
+| A batch's p50, ms | 1.01, 1.02, 0.91 | 0.27, 0.36, 0.46 |
+| p99 | 4.0, 3.8, 2.5 | 1.2, 1.2, 2.0 |
+| Slowest | 42, 30, 22 | 4.1, 3.5, 7.9 |
+| CPU seconds | 8.0, 8.0, 7.5 | 8.8, 8.7, 8.8 |
+
+With uncached files the CPU rises, since this writer is not paced and makes two to four times as many batches. We did not run a whole broker, or a real hour. A node's first hour has nothing to recycle in any case.
