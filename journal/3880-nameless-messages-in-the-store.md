@@ -53,3 +53,5 @@ The simulator crossed it in two ways, over every family of faults and with split
 
 The last column counts named messages too. The seed that failed, 22000001, fails alike with no nameless message: a read since a time begins early over round trips of 800 ms, which the guarantees allow.
 The hook is the commit "Store a share of the simulator's messages nameless". Rows were ready first, so it never landed. Its doubled log also changes which segments are worth emptying or sorting, so it is a poor model of that.
+
+Of 89 scripts on damage, erasure, history and sorting, two failed with twins for every send. One, on cold history, passes with rows. The one on sorting fails with those early rows too: a node that has caught up sorts 4 segments in place of 12, while the others sort 32.

@@ -22,6 +22,8 @@ A topic of under 256 records is always judged exactly. A change of a topic's set
 **Keeping too much is not harmless.** A pass lists its segments when it begins, and relies on reclaiming to copy nothing dead afterwards. With an old scan, a deleted message could move to a new kept segment, which the pass never sees, and it would report success.
 So a pass makes reclaiming forget its scans. The mutant `erasure-outrun-by-an-old-scan` has the case.
 
+Our first test of this passed without the fix, because the copy went to an open kept segment that the pass had listed.
+
 A pass itself read a name only if its scan might be older than the message. It now scans again, and a scan knows that it is current by its spaces' log indexes. So erasure no longer reads a message to judge it, and its retry after a damaged one has gone.
 
 ## Results

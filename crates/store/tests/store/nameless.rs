@@ -124,11 +124,13 @@ fn reclaiming_carries_no_deleted_message_out_of_the_reach_of_a_pass() {
     let drive = Drive::new(0);
     let mut rig = nameless_rig(&drive, NEVER, HISTORY);
     add_bystanders(&mut rig);
+    rig.sync().unwrap();
     // To judge this backlog, reclaiming makes a scan in which the secret is alive.
     rig.send("secret", 5);
     (0..40).for_each(|_| _ = (rig.send("backlog", 900), rig.sync()));
     age(&mut rig, 2 * HISTORY);
-    assert!(rig.counter("records_scanned") > 2_000);
+    assert!(rig.counter("records_scanned") > 2_000 && rig.counter("relocated_messages") == 0);
+    rig.chatter(20).unwrap();
     rig.send("secret", 100);
     rig.chatter(40).unwrap();
     rig.delete("secret");
