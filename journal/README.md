@@ -342,3 +342,4 @@ When you add an entry, add one line for it to the list where it belongs.
 - [3940](3940-the-feed-the-audit-log-and-replies-checked.md) A hidden feed lost events, a purge wrote none, a parameter hid a read from the audit log, and two ways gave a reply to the wrong interrupt.
 - [3840](3840-the-standing-follow.md) A tail is a follow that its answers do not end, and its next call is its credit.
 - [3841](3841-a-writer-s-flush-interval.md) A flush interval only puts off telling the connection, so order and refusals are untouched.
+- [3900](3900-leaders-are-placed-by-weight.md) Leaders are placed by width times a heat that the controller records slowly, and growth splits shards to equal widths.

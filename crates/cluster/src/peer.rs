@@ -431,7 +431,7 @@ pub enum Freshness {
     Fresh = 2,
 }
 
-/// How much room a shard needs.
+/// How much room a shard needs, and how busy it is.
 #[derive(Clone, Copy, PartialEq, Eq, prost::Message)]
 pub struct ShardRoom {
     /// The shard.
@@ -449,6 +449,9 @@ pub struct ShardRoom {
     /// It is too large or too busy, with the hashes that end here. That tells a report from before a split.
     #[prost(uint32, optional, tag = "450")]
     pub outgrown_end: Option<u32>,
+    /// How many calls it has just applied in a second.
+    #[prost(uint32, tag = "5")]
+    pub calls_per_second: u32,
 }
 
 /// A move that is over.

@@ -292,6 +292,11 @@ impl Page<'_> {
         for (name, source, help) in SIZES {
             status.counters.get(*source).map_or(Ok(()), |&size| self.gauge(name, help, size as f64))?;
         }
+        if let Some(&calls) = status.counters.get("led_calls_per_second") {
+            let help =
+                "Calls in the last second to the shards that it leads. Leaders are placed by this load.";
+            self.gauge("led_calls_per_second", help, calls as f64)?;
+        }
         if let Some(&micros) = status.counters.get("input_wait_micros") {
             let help = "How late its ticks have lately been, or how long its clients have waited to be read.";
             self.gauge("input_wait_seconds", help, micros as f64 / 1e6)?;

@@ -125,7 +125,11 @@ pub struct Config {
     pub split_rate: u64,
     /// Both are judged over spans of this length, so that a burst splits nothing.
     pub split_after: Duration,
-    /// Shards are split until each node of a grown cluster can lead so many.
+    /// Leaders are placed by their load once it has been uneven for this long.
+    pub balance_after: Duration,
+    /// That is only while some node's shards get so many calls a second. A lighter load delays no message.
+    pub balance_rate: u64,
+    /// Shards are split until each node of a grown cluster can lead at least so many.
     pub shards_per_node: usize,
     /// An extent in the bucket ends once it has so much before compression, and a pack at 16 times as much.
     pub extent_bytes: usize,
@@ -181,6 +185,8 @@ impl Default for Config {
             split_bytes: 32 << 30,
             split_rate: 200_000,
             split_after: Duration::from_secs(30),
+            balance_after: Duration::from_secs(10),
+            balance_rate: 10_000,
             shards_per_node: 4,
             extent_bytes: 1 << 20,
             excuse_after: Duration::from_secs(7),

@@ -111,6 +111,8 @@ counters! {
     elections,
     /// Leaderships offered to another replica.
     handovers,
+    /// Times that this node, as the controller, has placed leaders anew by their load.
+    rebalances,
     /// Leaderships lost with entries in flight.
     deposed_in_flight,
     /// Changes of a shard's members, on the leader.

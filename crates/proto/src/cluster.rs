@@ -62,6 +62,12 @@ impl Cluster {
         shard.first_hash.into()..next.map_or(1 << 32, |next| next.first_hash.into())
     }
 
+    /// How many [those](Self::hashes_of) are.
+    pub fn width_of(&self, shard: &Shard) -> u64 {
+        let hashes = self.hashes_of(shard);
+        hashes.end - hashes.start
+    }
+
     /// The shards that own channels, unless a pending split has happened.
     pub fn owners(&self) -> impl Iterator<Item = ShardId> {
         self.shards.iter().skip(1).filter(|shard| !shard.is_pending).map(|shard| ShardId(shard.id))

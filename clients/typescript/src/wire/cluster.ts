@@ -82,6 +82,7 @@ export interface Shard {
   parent: number;
   isPending: boolean;
   changedVersion: bigint;
+  heat: number;
 }
 
 export interface Topic {
@@ -1264,6 +1265,7 @@ function createBaseShard(): Shard {
     parent: 0,
     isPending: false,
     changedVersion: 0n,
+    heat: 0,
   };
 }
 
@@ -1338,6 +1340,9 @@ export const Shard: MessageFns<Shard> = {
         throw new globalThis.Error("value provided for field message.changedVersion of type uint64 too large");
       }
       writer.uint32(104).uint64(message.changedVersion);
+    }
+    if (message.heat !== 0) {
+      writer.uint32(112).uint32(message.heat);
     }
     return writer;
   },
@@ -1497,6 +1502,14 @@ export const Shard: MessageFns<Shard> = {
             }
 
             message.changedVersion = reader.uint64() as bigint;
+            continue;
+          }
+          case 14: {
+            if (tag !== 112) {
+              break;
+            }
+
+            message.heat = reader.uint32();
             continue;
           }
         }

@@ -21,7 +21,7 @@ pub fn sites(cluster: &Cluster, is_open: impl Fn(&Member) -> bool) -> Vec<Site> 
             false if is_open(member) => Role::Open,
             false => Role::Closed,
         };
-        Site { node: NodeId(member.id), zone: member.zone.clone(), role, room: u64::MAX }
+        Site { node: NodeId(member.id), zone: member.zone.clone(), role, room: u64::MAX, is_strained: false }
     };
     cluster.members.iter().map(site).collect()
 }

@@ -8,6 +8,9 @@
 mod diff_tests;
 mod disks;
 mod formats;
+#[cfg(test)]
+mod load_tests;
+mod loads;
 mod members;
 mod review;
 pub mod salvage;
@@ -26,6 +29,7 @@ use runnel_proto::{Code, Error, NodeId, ShardId};
 
 pub use disks::Disks;
 pub use formats::check_finalize;
+pub use loads::{LOAD_SAMPLES, LoadHistory, Loads};
 pub use members::{MAX_MEMBERS, check_applicant};
 pub use review::{News, Sighting, review};
 pub use splits::Growth;

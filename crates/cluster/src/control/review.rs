@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use runnel_proto::NodeId;
 use runnel_proto::wire::{Cluster, Member, Shard};
 
-use super::{Disks, Growth, formats, members, splits, witnesses};
+use super::{Disks, Growth, Loads, formats, loads, members, splits, witnesses};
 use crate::placement::{self, Limits, Move, Placed, REPLICAS, Role};
 
 const LIMITS: Limits = Limits { per_node: 2, cluster: 32 };
@@ -27,6 +27,7 @@ pub struct News {
     pub is_calm: bool,
     pub disks: Disks,
     pub growth: Growth,
+    pub loads: Loads,
 }
 
 /// How one node seems.
@@ -109,6 +110,7 @@ fn start_moves(cluster: &mut Cluster, news: &News) {
     let mut sites = members::sites(cluster, |member| news.of(member).is_serving && news.of(member).has_room);
     for site in &mut sites {
         site.room = news.disks.room_of(site.node);
+        site.is_strained = news.loads.strained.contains(&site.node);
         if site.role != Role::Leaving && news.disks.full.contains(&site.node) {
             site.role = Role::Full;
         }
@@ -130,7 +132,7 @@ fn start_moves(cluster: &mut Cluster, news: &News) {
     };
     // Nodes that are only restarting, or that join one after another, must not set replicas wandering.
     let may_balance = news.is_calm && silent.is_subset(&going) && splitting.is_empty();
-    let version = cluster.version;
+    let (version, weights) = (cluster.version, loads::weights(cluster));
     let (control, data) = cluster.shards.split_first_mut().expect("there is a control group");
 
     if !is_under_way(control)
@@ -159,6 +161,8 @@ fn start_moves(cluster: &mut Cluster, news: &News) {
                 moving: is_under_way(shard).then_some(Move { from, to }),
                 bytes: news.disks.size_of(shard.id),
                 stalled: stalled(shard),
+                weight: weights[&shard.id],
+                is_measured: shard.heat != 0,
             }
         };
         // A shard without its majority can't move, and must not take the turns of those that can.
@@ -172,8 +176,12 @@ fn start_moves(cluster: &mut Cluster, news: &News) {
         };
         let mut movable: Vec<&mut Shard> = data.iter_mut().filter(can_move).collect();
         let placements: Vec<Placed> = movable.iter().map(|shard| placed(shard)).collect();
-        for (at, nodes) in placement::next_moves(&sites, &placements, LIMITS) {
-            aim(movable[at], &nodes, version);
+        let moves = placement::next_moves(&sites, &placements, LIMITS);
+        for (at, nodes) in &moves {
+            aim(movable[*at], nodes, version);
+        }
+        if may_balance && moves.is_empty() && placements.iter().all(|shard| shard.moving.is_none()) {
+            loads::record_heats(cluster, &sites, &news.loads.heats);
         }
     }
 }

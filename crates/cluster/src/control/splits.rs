@@ -41,7 +41,7 @@ pub fn start_splits(cluster: &mut Cluster, news: &News) {
         let is_current = cluster.children_of(id).last().is_none_or(|child| child.first_hash == end);
         cluster.shard(id).filter(|shard| is_current && is_worth_splitting(cluster, shard))
     });
-    let due = outgrown.chain(widest(cluster, wanted.saturating_sub(cluster.shards.len() - 1)));
+    let due = outgrown.chain(too_wide(cluster, wanted as u64));
     let ready = due.filter(|shard| !shard.is_moving() && shard.nodes.iter().all(|node| well.contains(node)));
     for id in BTreeSet::from_iter(ready.take(AT_ONCE).map(|shard| ShardId(shard.id))) {
         // Only a limit can refuse it.
@@ -49,24 +49,19 @@ pub fn start_splits(cluster: &mut Cluster, news: &News) {
     }
 }
 
-fn width(cluster: &Cluster, shard: &Shard) -> u64 {
-    let hashes = cluster.hashes_of(shard);
-    hashes.end - hashes.start
-}
-
 /// Many channels spread evenly. So a shard that is outgrown with less than half the average of hashes owes that to a few
 /// channels, and splitting it again and again would only leave a trail of idle shards.
 fn is_worth_splitting(cluster: &Cluster, shard: &Shard) -> bool {
-    2 * width(cluster, shard) * (cluster.shards.len() as u64 - 1) >= 1 << 32
+    2 * cluster.width_of(shard) * (cluster.shards.len() as u64 - 1) >= 1 << 32
 }
 
-fn widest(cluster: &Cluster, count: usize) -> Vec<&Shard> {
-    if count == 0 {
-        return Vec::new();
-    }
-    let mut shards = Vec::from_iter(&cluster.shards[1..]);
-    shards.sort_by_cached_key(|shard| Reverse(width(cluster, shard)));
-    shards.truncate(count);
+/// The shards that are wider than one of `wanted` equal ones, the widest first. Stopping at just that many shards would
+/// leave two widths, and nodes with equally many replicas would then have up to twice each other's data and calls.
+fn too_wide(cluster: &Cluster, wanted: u64) -> Vec<&Shard> {
+    // Equal shards differ by one hash.
+    let is_too_wide = |shard: &&Shard| (cluster.width_of(shard) - 1) * wanted > 1 << 32;
+    let mut shards = Vec::from_iter(cluster.shards[1..].iter().filter(is_too_wide));
+    shards.sort_by_cached_key(|shard| Reverse(cluster.width_of(shard)));
     shards
 }
 
@@ -94,6 +89,7 @@ pub fn order(cluster: &mut Cluster, id: ShardId) -> Result<(), Error> {
         moved_version: parent.moved_version,
         parent: id.0,
         is_pending: true,
+        heat: parent.heat,
         ..Shard::default()
     });
     Ok(())

@@ -34,7 +34,7 @@ pub(super) fn news(cluster: &Cluster, dead: &[u32]) -> News {
     }
 }
 
-fn come_to_rest(cluster: &mut Cluster, dead: &[u32]) {
+pub(super) fn come_to_rest(cluster: &mut Cluster, dead: &[u32]) {
     for _ in 0..1_000 {
         let Some(next) = review(cluster, &news(cluster, dead)) else { return assert!(cluster.is_at_rest()) };
         *cluster = next;
@@ -188,7 +188,7 @@ fn two_lost_nodes_of_one_zone_can_be_removed_without_healing() {
     lost.into_iter().for_each(|node| assert_eq!(administer(&mut cluster, Kind::RemoveNode(node)), Ok(())));
 }
 
-fn grow_to_rest(cluster: &mut Cluster, growth: impl Fn(&Cluster) -> Growth) {
+pub(super) fn grow_to_rest(cluster: &mut Cluster, growth: impl Fn(&Cluster) -> Growth) {
     for _ in 0..5_000 {
         let Some(next) = review(cluster, &News { growth: growth(cluster), ..news(cluster, &[]) }) else {
             return;
@@ -199,7 +199,7 @@ fn grow_to_rest(cluster: &mut Cluster, growth: impl Fn(&Cluster) -> Growth) {
 }
 
 #[test]
-fn a_cluster_that_grows_splits_its_widest_shards_until_each_node_leads_four() {
+fn a_cluster_that_grows_splits_into_equal_shards_until_each_node_leads_at_least_four() {
     let mut cluster = founded(&["a", "b", "c"]);
     let applicants = (3..45).map(|at| (format!("node:{at}"), ["a", "b", "c"][at % 3].to_owned())).collect();
     cluster = review(&cluster, &News { applicants, ..news(&cluster, &[]) }).unwrap();
@@ -211,11 +211,11 @@ fn a_cluster_that_grows_splits_its_widest_shards_until_each_node_leads_four() {
 
     administer(&mut cluster, Kind::AutoSplit(true)).unwrap();
     grow_to_rest(&mut cluster, growth);
-    assert_eq!(cluster.owners().count(), 180);
-    assert!(cluster.hash_ranges().all(|(_, it)| (119..=240).contains(&((1 << 32) / (it.end - it.start)))));
+    assert_eq!(cluster.owners().count(), 240);
+    assert!(cluster.hash_ranges().all(|(_, it)| (239..=240).contains(&((1 << 32) / (it.end - it.start)))));
     for member in &cluster.members {
         let led = cluster.shards[1..].iter().filter(|shard| shard.nodes[0] == member.id).count();
-        assert!((3..=5).contains(&led), "node {} leads {led}", member.id);
+        assert!((5..=6).contains(&led), "node {} leads {led}", member.id);
     }
 }
 

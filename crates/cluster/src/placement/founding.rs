@@ -3,7 +3,7 @@
 
 use runnel_proto::NodeId;
 
-use super::leaders;
+use super::leaders::{MAX_CHANGES, Order};
 use super::nodes::{Node, Nodes, Row};
 use super::types::{Role, Site};
 
@@ -57,6 +57,7 @@ fn across_zones(nodes: &Nodes, shards: usize) -> Vec<Row> {
         (0..nodes.replicas()).map(|lane| tape[(shard + lane) % nodes.replicas() * shards + shard]).collect()
     };
     let mut rows: Vec<Row> = (0..shards).map(row).collect();
-    while !leaders::plan(nodes, &mut rows, |_| true).is_empty() {}
+    let weights = vec![1; shards];
+    while !Order::new(nodes, &mut rows, &weights, |_| true).plan(MAX_CHANGES).is_empty() {}
     rows
 }

@@ -1,114 +1,158 @@
-//! The order of each shard's nodes: leaders are even, and a leader's successors share its shards.
+//! The order of each shard's nodes. Leaders carry even weights, and so do their successors when a node or a zone is lost.
 //!
 //! A closed node keeps its places, so that a restart changes nothing.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
 
 use super::nodes::{Node, Nodes, Row};
+use super::scales::Scales;
 
 /// An answer stops growing at this many changes, since each new leader makes its clients look for it.
-const MAX_CHANGES: usize = 32;
+pub const MAX_CHANGES: usize = 32;
+/// Successors are reordered for a zone's loss only where that would leave a node with over this percentage of the mean.
+const TOLERATED_PERCENT: u64 = 105;
 
-/// Reorders some of the `rows` that are idle, and says which.
-pub fn plan(nodes: &Nodes, rows: &mut [Row], is_idle: impl Fn(usize) -> bool) -> Vec<usize> {
-    let idle: Vec<usize> = (0..rows.len()).filter(|&shard| is_idle(shard) && rows[shard].len() > 1).collect();
-    let mut changed = demote(nodes, rows, &idle);
-    if changed.is_empty() {
-        changed = even_out(nodes, rows, &idle);
-    }
-    if changed.is_empty() {
-        changed = spread_successors(nodes, rows, &idle);
-    }
-    changed
+/// The shards whose nodes are to be ordered.
+pub struct Order<'a> {
+    nodes: &'a Nodes,
+    rows: &'a mut [Row],
+    weights: &'a [u64],
+    /// The rows that may change.
+    idle: Vec<usize>,
 }
 
-/// Puts a leaving node that can't be replaced behind the open ones.
-fn demote(nodes: &Nodes, rows: &mut [Row], idle: &[usize]) -> Vec<usize> {
-    let demoted = |&shard: &usize| {
-        let row = &mut rows[shard];
-        let Some(leaving) = row.iter().position(|&node| nodes.is_leaving(node)) else { return false };
-        let open = (leaving..row.len()).find(|&at| nodes.is_open(row[at]));
-        open.inspect(|&open| row[leaving..=open].rotate_right(1)).is_some()
-    };
-    idle.iter().copied().filter(demoted).take(MAX_CHANGES).collect()
-}
+impl<'a> Order<'a> {
+    pub fn new(
+        nodes: &'a Nodes,
+        rows: &'a mut [Row],
+        weights: &'a [u64],
+        is_idle: impl Fn(usize) -> bool,
+    ) -> Order<'a> {
+        let idle = (0..rows.len()).filter(|&shard| is_idle(shard) && rows[shard].len() > 1).collect();
+        Order { nodes, rows, weights, idle }
+    }
 
-fn even_out(nodes: &Nodes, rows: &mut [Row], idle: &[usize]) -> Vec<usize> {
-    let mut leads = vec![0; nodes.count()];
-    rows.iter().filter_map(|row| row.first()).for_each(|&leader| leads[leader] += 1);
-    let mut led = vec![Vec::new(); nodes.count()];
-    idle.iter().for_each(|&shard| led[rows[shard][0]].push(shard));
-    let mut changed = Vec::new();
-    while changed.len() < MAX_CHANGES
-        && let Some(path) = path(nodes, rows, &led, &leads)
-    {
-        for (shard, to) in path {
-            let row = &mut rows[shard];
-            led[row[0]].retain(|&other| other != shard);
-            leads[row[0]] -= 1;
-            leads[to] += 1;
-            let at = row.iter().position(|&node| node == to).expect("it is a follower");
-            row[..=at].rotate_right(1);
-            changed.push(shard);
+    /// Reorders some rows, and says which. It begins no further chain of handovers once it has `handovers` of them.
+    pub fn plan(&mut self, handovers: usize) -> Vec<usize> {
+        let mut changed = self.demote();
+        if changed.is_empty() {
+            changed = self.even_out_leaders(handovers);
         }
+        if changed.is_empty() {
+            changed = self.spread_successors();
+        }
+        if changed.is_empty() {
+            changed = self.even_out_heirs_of_zones();
+        }
+        changed
     }
-    changed
-}
 
-/// Shards and their new leaders, by which one node leads one less, and one that led two fewer one more.
-fn path(nodes: &Nodes, rows: &[Row], led: &[Vec<usize>], leads: &[usize]) -> Option<Vec<(usize, Node)>> {
-    let mut levels: Vec<usize> = nodes.open().map(|node| leads[node]).collect();
-    levels.sort_unstable();
-    levels.dedup();
-    // What the busier nodes reached in vain is of no use to the less busy.
-    let mut seen = vec![false; nodes.count()];
-    let mut through = vec![None; nodes.count()];
-    for &level in levels.iter().rev().take_while(|&&level| level > levels[0] + 1) {
-        let mut queue: VecDeque<Node> =
-            nodes.open().filter(|&node| leads[node] == level && !seen[node]).collect();
-        queue.iter().for_each(|&node| seen[node] = true);
-        let mut end: Option<Node> = None;
-        while let Some(node) = queue.pop_front() {
-            if leads[node] + 1 < level && end.is_none_or(|end| leads[node] < leads[end]) {
-                end = Some(node);
-            }
-            for &shard in &led[node] {
-                for &follower in rows[shard][1..].iter().filter(|&&follower| nodes.is_open(follower)) {
-                    if !std::mem::replace(&mut seen[follower], true) {
-                        through[follower] = Some(shard);
-                        queue.push_back(follower);
-                    }
+    /// The weight that each node leads.
+    pub fn loads(&self) -> Vec<u64> {
+        let mut loads = vec![0; self.nodes.count()];
+        for (row, weight) in self.rows.iter().zip(self.weights).filter(|(row, _)| !row.is_empty()) {
+            loads[row[0]] += weight;
+        }
+        loads
+    }
+
+    /// Puts a leaving node that can't be replaced behind the open ones.
+    fn demote(&mut self) -> Vec<usize> {
+        let demoted = |&shard: &usize| {
+            let row = &mut self.rows[shard];
+            let Some(leaving) = row.iter().position(|&node| self.nodes.is_leaving(node)) else {
+                return false;
+            };
+            let open = (leaving..row.len()).find(|&at| self.nodes.is_open(row[at]));
+            open.inspect(|&open| row[leaving..=open].rotate_right(1)).is_some()
+        };
+        self.idle.iter().copied().filter(demoted).take(MAX_CHANGES).collect()
+    }
+
+    pub fn even_out_leaders(&mut self, handovers: usize) -> Vec<usize> {
+        let (loads, nodes) = (self.loads(), self.nodes);
+        let takers = nodes.all().map(|node| nodes.is_open(node) && !nodes.is_strained[node]).collect();
+        Scales::new(nodes, self.rows, self.weights, &self.idle, 0, loads, takers).even_out(0, handovers)
+    }
+
+    /// What the other nodes would lead without a zone, for each zone that has several nodes and can be done without.
+    fn zone_losses(&self) -> BTreeMap<usize, ZoneLoss> {
+        let nodes = self.nodes;
+        let mut seen = BTreeSet::new();
+        let staying = || nodes.all().filter(|&node| !nodes.is_leaving(node));
+        let zones: BTreeSet<usize> = staying()
+            .map(|node| nodes.zone[node])
+            .filter(|&zone| nodes.zones > 2 && !seen.insert(zone))
+            .collect();
+        let loss = |zone: usize| {
+            let mut loads = vec![0; nodes.count()];
+            for (row, weight) in self.rows.iter().zip(self.weights) {
+                if let Some(&leader) = row.iter().find(|&&node| nodes.zone[node] != zone) {
+                    loads[leader] += weight;
                 }
             }
-        }
-        if let Some(mut node) = end {
-            let mut path = Vec::new();
-            while let Some(shard) = through[node] {
-                path.push((shard, node));
-                node = rows[shard][0];
-            }
-            return Some(path);
-        }
+            let survivors = staying().filter(|&node| nodes.zone[node] != zone).count() as u64;
+            let tolerated = loads.iter().sum::<u64>() * TOLERATED_PERCENT / (100 * survivors);
+            (zone, ZoneLoss { loads, tolerated })
+        };
+        zones.into_iter().map(loss).collect()
     }
-    None
+
+    /// Swaps a shard's followers if that shares its leader's shards out more evenly, and makes the loss of its zone no worse.
+    fn spread_successors(&mut self) -> Vec<usize> {
+        let (nodes, mut losses) = (self.nodes, self.zone_losses());
+        let mut inherits: BTreeMap<(Node, Node), u64> = BTreeMap::new();
+        for (row, weight) in self.rows.iter().zip(self.weights).filter(|(row, _)| row.len() > 1) {
+            *inherits.entry((row[0], row[1])).or_default() += weight;
+        }
+        let swapped = |&shard: &usize| {
+            let ([leader, successor, other], weight) = (&self.rows[shard][..], self.weights[shard]) else {
+                return false;
+            };
+            let (leader, successor, other) = (*leader, *successor, *other);
+            let (more, fewer) =
+                (inherits[&(leader, successor)], inherits.get(&(leader, other)).copied().unwrap_or(0));
+            if more <= fewer + weight || !nodes.is_open(successor) || !nodes.is_open(other) {
+                return false;
+            }
+            if let Some(ZoneLoss { loads, tolerated }) = losses.get_mut(&nodes.zone[leader])
+                && nodes.clashes(&self.rows[shard]) == 0
+                && !nodes.is_leaving(leader)
+            {
+                if loads[other] + weight > loads[successor].max(*tolerated) {
+                    return false;
+                }
+                loads[successor] -= weight;
+                loads[other] += weight;
+            }
+            inherits.extend([((leader, successor), more - weight), ((leader, other), fewer + weight)]);
+            self.rows[shard].swap(1, 2);
+            true
+        };
+        self.idle.iter().copied().filter(swapped).take(MAX_CHANGES).collect()
+    }
+
+    /// Swaps followers so that the loss of a whole zone would leave the other nodes evenly loaded.
+    fn even_out_heirs_of_zones(&mut self) -> Vec<usize> {
+        let nodes = self.nodes;
+        for (zone, ZoneLoss { loads, tolerated }) in self.zone_losses() {
+            let is_inherited = |&shard: &usize| {
+                let row = &self.rows[shard];
+                nodes.zone[row[0]] == zone && !nodes.is_leaving(row[0]) && nodes.clashes(row) == 0
+            };
+            let inherited: Vec<usize> = self.idle.iter().copied().filter(is_inherited).collect();
+            let takers = nodes.all().map(|node| nodes.is_open(node) && nodes.zone[node] != zone).collect();
+            let changed = Scales::new(nodes, self.rows, self.weights, &inherited, 1, loads, takers)
+                .even_out(tolerated, MAX_CHANGES);
+            if !changed.is_empty() {
+                return changed;
+            }
+        }
+        Vec::new()
+    }
 }
 
-/// Swaps a shard's followers if the second would inherit two fewer of its leader's shards than the first.
-fn spread_successors(nodes: &Nodes, rows: &mut [Row], idle: &[usize]) -> Vec<usize> {
-    let mut inherits: BTreeMap<(Node, Node), usize> = BTreeMap::new();
-    rows.iter()
-        .filter(|row| row.len() > 1)
-        .for_each(|row| *inherits.entry((row[0], row[1])).or_default() += 1);
-    let swapped = |&shard: &usize| {
-        let [leader, successor, other] = rows[shard][..] else { return false };
-        let (more, fewer) =
-            (inherits[&(leader, successor)], inherits.get(&(leader, other)).copied().unwrap_or(0));
-        let is_better = more > fewer + 1 && nodes.is_open(successor) && nodes.is_open(other);
-        if is_better {
-            inherits.extend([((leader, successor), more - 1), ((leader, other), fewer + 1)]);
-            rows[shard].swap(1, 2);
-        }
-        is_better
-    };
-    idle.iter().copied().filter(swapped).take(MAX_CHANGES).collect()
+struct ZoneLoss {
+    loads: Vec<u64>,
+    tolerated: u64,
 }

@@ -6,7 +6,7 @@
 //! 1. A leaving node is emptied, and a full one gives replicas away. A replica with nowhere to go stays, and none
 //!    goes to a node that has no room for it.
 //! 2. A shard's replicas lie in three zones, or in as many as there are.
-//! 3. Nodes have equally many replicas and preferred leaders, to within one where the zones allow.
+//! 3. Nodes have equally many replicas, to within one where the zones allow, and lead equal weights of shards.
 //! 4. Few replicas move.
 //! 5. A node replicates with few others: the aim is at most [`MAX_PEERS`].
 //!
@@ -24,6 +24,7 @@ mod leaders;
 mod nodes;
 mod peers;
 mod replicas;
+mod scales;
 mod seats;
 #[cfg(test)]
 mod tests;
@@ -32,10 +33,14 @@ mod types;
 use runnel_proto::NodeId;
 
 pub use founding::found;
+use leaders::{MAX_CHANGES, Order};
 use nodes::Nodes;
 pub use peers::MAX_PEERS;
 pub use seats::{found_control, next_control};
-pub use types::{Limits, Move, Placed, REPLICAS, Role, Site, Why};
+pub use types::{Limits, Load, Move, Placed, REPLICAS, Role, Site, Why};
+
+/// How many changes [`loads_once_even`] looks ahead, which bounds its work.
+const TRIAL_CHANGES: usize = 128;
 
 /// The next steps: for each, an index into `shards` and that shard's new nodes. A step replaces a node,
 /// adds one or changes the order, and never concerns a shard in motion.
@@ -51,9 +56,26 @@ pub fn next_moves(sites: &[Site], shards: &[Placed], limits: Limits) -> Vec<(usi
     let mut changed = replicas::plan(&nodes, shards, &mut rows, limits, is_quiet);
     // Leaders that were evened out among moving replicas would only have to change again.
     if changed.is_empty() && is_quiet {
-        changed = leaders::plan(&nodes, &mut rows, |shard| shards[shard].moving.is_none());
+        let handovers = if shards.iter().any(|shard| shard.is_measured) { 1 } else { MAX_CHANGES };
+        let is_idle = |shard: usize| shards[shard].moving.is_none();
+        changed = Order::new(&nodes, &mut rows, &weights(shards), is_idle).plan(handovers);
     }
     changed.into_iter().map(|shard| (shard, nodes.ids(&rows[shard]))).collect()
+}
+
+fn weights(shards: &[Placed]) -> Vec<u64> {
+    shards.iter().map(|shard| shard.weight.max(1)).collect()
+}
+
+/// What each open node leads, and what it would lead after the changes of leaders that [`next_moves`] would go on to make.
+pub fn loads_once_even(sites: &[Site], shards: &[Placed]) -> Vec<Load> {
+    let nodes = Nodes::new(sites, shards.iter().flat_map(|shard| &shard.nodes));
+    let (mut rows, weights) = (Vec::from_iter(shards.iter().map(|it| nodes.row(&it.nodes))), weights(shards));
+    let mut order = Order::new(&nodes, &mut rows, &weights, |_| true);
+    let now = order.loads();
+    order.even_out_leaders(TRIAL_CHANGES);
+    let then = order.loads();
+    nodes.open().map(|node| Load { now: now[node], then: then[node] }).collect()
 }
 
 /// Whether the others could hold every shard with as many replicas, in as many zones. Nodes that are

@@ -17,6 +17,7 @@ pub struct Nodes {
     pub role: Vec<Role>,
     /// How many more bytes each can take.
     pub room: Vec<u64>,
+    pub is_strained: Vec<bool>,
     /// The number of some node of the same zone.
     pub zone: Vec<usize>,
     /// How many nodes are not leaving, and in how many zones they are.
@@ -36,11 +37,13 @@ impl Nodes {
             }
         }
         let (role, zone) = (vec![Role::Leaving; ids.len()], (0..ids.len()).collect());
-        let mut nodes = Nodes { room: vec![0; ids.len()], ids, role, zone, staying: 0, zones: 0 };
+        let (room, is_strained) = (vec![0; ids.len()], vec![false; ids.len()]);
+        let mut nodes = Nodes { room, is_strained, ids, role, zone, staying: 0, zones: 0 };
         let mut named = BTreeMap::new();
         for site in sites {
             let node = nodes.number(site.node);
             (nodes.role[node], nodes.room[node]) = (site.role, site.room);
+            nodes.is_strained[node] = site.is_strained;
             if !site.zone.is_empty() {
                 nodes.zone[node] = *named.entry(&site.zone).or_insert(node);
             }

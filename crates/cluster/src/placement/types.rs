@@ -14,6 +14,8 @@ pub struct Site {
     pub role: Role,
     /// How many more bytes it can take, before the moves that are under way.
     pub room: u64,
+    /// It has no load to spare, so it is given no more shards to lead.
+    pub is_strained: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -38,6 +40,17 @@ pub struct Placed {
     pub bytes: u64,
     /// One of its nodes that has no room to catch up, and should be replaced.
     pub stalled: Option<NodeId>,
+    /// How much load it brings its leader, in any unit that all shards share.
+    pub weight: u64,
+    /// Its weight comes from its calls. The cluster is then under load, so leaders move one at a time.
+    pub is_measured: bool,
+}
+
+/// The weight that a node leads, before and after some changes.
+#[derive(Clone, Copy, Debug)]
+pub struct Load {
+    pub now: u64,
+    pub then: u64,
 }
 
 /// A replica on its way. One that is added comes from nowhere.

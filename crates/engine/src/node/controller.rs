@@ -9,11 +9,12 @@ use runnel_cluster::peer::{Applicant, Kind, Moved, TopicsInForce};
 use runnel_model::cold::SingleKeys;
 use runnel_model::config::{HEARTBEAT, SLOW_HEARTBEAT, TICK};
 use runnel_model::time::Instant;
-use runnel_proto::{NodeId, ShardId};
+use runnel_proto::{NodeId, ShardId, wire};
 use runnel_shard::context::RestampProgress;
 use runnel_shard::shard::Shard;
 
 use super::Node;
+use super::loads::LoadWatch;
 
 /// Every change goes to every node and into its log, so changes are gathered for this long.
 const REVIEW: Duration = Duration::from_millis(200);
@@ -35,6 +36,7 @@ pub struct Controller {
     review_due: Instant,
     /// The last version and news from which nothing followed.
     reviewed: (u64, News),
+    pub(super) loads: LoadWatch,
 }
 
 impl Controller {
@@ -168,6 +170,7 @@ impl Node {
             )
         });
         self.controller.silence = silence.collect();
+        self.watch_loads(AWAY);
         self.controller.leads_since = leads.then(|| self.controller.leads_since.unwrap_or(now));
         if !leads {
             self.controller.applicants.clear();
@@ -223,6 +226,13 @@ impl Node {
                 Some(_) => {}
             }
         }
+        let before = |shard: &&wire::Shard| self.view.cluster.shard(ShardId(shard.id));
+        let reweighed =
+            next.shards.iter().filter(|it| before(it).is_some_and(|before| before.heat != it.heat));
+        if let shards @ 1.. = reweighed.count() {
+            tracing::info!(shards, "the load has long been uneven: placing leaders by it");
+            self.workers.local_mut().counters.rebalances += 1;
+        }
         self.with_leader(ShardId::CONTROL, |mut seat| seat.describe(&next));
     }
 
@@ -265,6 +275,7 @@ impl Node {
         News {
             disks: self.disk_news(AWAY),
             growth: self.growth(AWAY),
+            loads: self.controller.loads.news(),
             nodes,
             moved,
             arrived,

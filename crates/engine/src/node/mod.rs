@@ -20,6 +20,7 @@ mod health;
 mod heartbeats;
 mod identity;
 mod input_wait;
+mod loads;
 mod recovery;
 mod relay;
 mod relayed_marks;

@@ -438,6 +438,7 @@ impl Node {
             ("disk_slow", (self.has_very_slow_syncs() || self.have_reads_suffered()).into()),
             ("disk_slower_than_peers", self.has_slower_syncs().into()),
             ("short_of_cpu", self.is_short_of_cpu().into()),
+            ("led_calls_per_second", self.led_calls_per_second()),
             ("input_wait_micros", self.input_wait().as_micros() as u64),
             ("losing_packets", self.loses_packets().into()),
             ("disk_stalled", self.is_disk_stalled().into()),

@@ -325,6 +325,7 @@ impl Node {
                 is_stalled,
                 is_blocking,
                 outgrown_end: replica.outgrown_end(),
+                calls_per_second: replica.calls_per_second(),
             })
         };
         self.workers.shards().filter_map(describe).collect()

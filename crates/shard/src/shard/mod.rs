@@ -11,6 +11,7 @@ mod followers;
 mod inheritance;
 mod lag;
 mod lease;
+mod load;
 mod log_only;
 mod members;
 mod message_repair;
@@ -93,6 +94,7 @@ pub struct Shard {
     followers: Followers,
     transfer: Transfer,
     splits: Splits,
+    call_rate: load::CallRate,
     pub demand: Demand,
     /// Where the log ended when the replica discarded its copy of the shard, until a transfer has replaced that.
     /// If the replica is log-only, this is the entry after which its new log begins.
@@ -140,6 +142,7 @@ impl Shard {
             followers: Followers::default(),
             transfer: Transfer::default(),
             splits: Splits::default(),
+            call_rate: load::CallRate::default(),
             demand: Demand::default(),
             discarded: None,
             seen_in_copies: BTreeMap::new(),

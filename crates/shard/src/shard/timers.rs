@@ -69,6 +69,7 @@ impl Shard {
     pub fn tick(&mut self, cx: &mut Context, retained: u64) {
         self.retained = retained;
         self.judge_growth(cx.read());
+        self.measure_calls(cx.read());
         if self.consensus.leads() {
             self.tend_followers(cx);
         } else {

@@ -46,6 +46,7 @@ mod surges;
 mod syncs;
 mod thrifty;
 mod topics;
+mod uneven_load;
 mod unread;
 mod witnesses;
 mod worker_deaths;

@@ -125,7 +125,7 @@ class Member(_message.Message):
     def __init__(self, id: _Optional[int] = ..., address: _Optional[str] = ..., founding_disk: _Optional[int] = ..., zone: _Optional[str] = ..., draining: bool = ..., dead: bool = ..., witnesses: _Optional[_Iterable[int]] = ..., next_witnesses: _Optional[_Iterable[int]] = ..., witnesses_version: _Optional[int] = ..., emptied_version: _Optional[int] = ..., changed_version: _Optional[int] = ...) -> None: ...
 
 class Shard(_message.Message):
-    __slots__ = ("id", "first_hash", "nodes", "founders", "joining", "leaving", "moved_version", "salvaged_version", "salvaged_disk", "doubted_version", "parent", "is_pending", "changed_version")
+    __slots__ = ("id", "first_hash", "nodes", "founders", "joining", "leaving", "moved_version", "salvaged_version", "salvaged_disk", "doubted_version", "parent", "is_pending", "changed_version", "heat")
     ID_FIELD_NUMBER: _ClassVar[int]
     FIRST_HASH_FIELD_NUMBER: _ClassVar[int]
     NODES_FIELD_NUMBER: _ClassVar[int]
@@ -139,6 +139,7 @@ class Shard(_message.Message):
     PARENT_FIELD_NUMBER: _ClassVar[int]
     IS_PENDING_FIELD_NUMBER: _ClassVar[int]
     CHANGED_VERSION_FIELD_NUMBER: _ClassVar[int]
+    HEAT_FIELD_NUMBER: _ClassVar[int]
     id: int
     first_hash: int
     nodes: _containers.RepeatedScalarFieldContainer[int]
@@ -152,7 +153,8 @@ class Shard(_message.Message):
     parent: int
     is_pending: bool
     changed_version: int
-    def __init__(self, id: _Optional[int] = ..., first_hash: _Optional[int] = ..., nodes: _Optional[_Iterable[int]] = ..., founders: _Optional[_Iterable[int]] = ..., joining: _Optional[_Iterable[int]] = ..., leaving: _Optional[_Iterable[int]] = ..., moved_version: _Optional[int] = ..., salvaged_version: _Optional[int] = ..., salvaged_disk: _Optional[int] = ..., doubted_version: _Optional[int] = ..., parent: _Optional[int] = ..., is_pending: bool = ..., changed_version: _Optional[int] = ...) -> None: ...
+    heat: int
+    def __init__(self, id: _Optional[int] = ..., first_hash: _Optional[int] = ..., nodes: _Optional[_Iterable[int]] = ..., founders: _Optional[_Iterable[int]] = ..., joining: _Optional[_Iterable[int]] = ..., leaving: _Optional[_Iterable[int]] = ..., moved_version: _Optional[int] = ..., salvaged_version: _Optional[int] = ..., salvaged_disk: _Optional[int] = ..., doubted_version: _Optional[int] = ..., parent: _Optional[int] = ..., is_pending: bool = ..., changed_version: _Optional[int] = ..., heat: _Optional[int] = ...) -> None: ...
 
 class Topic(_message.Message):
     __slots__ = ("id", "name", "idle", "history", "groups", "max_attempts", "backoff", "max_backoff", "max_message_bytes", "max_unread_messages", "max_unread_bytes", "max_channels", "max_topic_unread_bytes", "holds_turns", "quota_messages_per_second", "quota_bytes_per_second", "quota_connections", "quota_stored_bytes", "changed_version")

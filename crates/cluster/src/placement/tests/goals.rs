@@ -79,6 +79,19 @@ fn assert_zones(world: &World) {
     }
 }
 
+/// Whether a shard's last node would lead more than its second does now, if they changed places and the leader's zone were lost.
+fn swap_worsens_zone_loss(world: &World, nodes: &[NodeId]) -> bool {
+    let zone = |node: NodeId| &world.sites.iter().find(|site| site.node == node).unwrap().zone;
+    let lost = zone(nodes[0]);
+    let leads = |node: NodeId| {
+        let leaders =
+            world.shards.iter().filter_map(|shard| shard.nodes.iter().find(|&&it| zone(it) != lost));
+        leaders.filter(|&&leader| leader == node).count()
+    };
+    let has_several = !lost.is_empty() && by_zone(world, &open(world))[lost] > 1;
+    has_several && by_zone(world, nodes).len() == REPLICAS && leads(nodes[2]) >= leads(nodes[1])
+}
+
 proptest! {
     #[test]
     fn the_moves_come_to_rest_whoever_is_silent(mut world in worlds()) {
@@ -142,7 +155,8 @@ proptest! {
         let inherits = |leader, successor| world.shards.iter().filter(|shard| shard.nodes[..2] == [leader, successor]).count();
         for Placed { nodes, .. } in world.shards.iter().filter(|_| open.len() >= REPLICAS) {
             prop_assert!(leads[&nodes[0]] <= leads[&nodes[1]].min(leads[&nodes[2]]) + 1);
-            prop_assert!(inherits(nodes[0], nodes[1]) <= inherits(nodes[0], nodes[2]) + 1);
+            let is_shared = inherits(nodes[0], nodes[1]) <= inherits(nodes[0], nodes[2]) + 1;
+            prop_assert!(is_shared || swap_worsens_zone_loss(&world, nodes));
         }
     }
 

@@ -43,7 +43,7 @@ impl Effort {
 /// Zone 0 is none.
 pub fn site(id: u32, zone: usize) -> Site {
     let zone = if zone == 0 { String::new() } else { format!("zone-{zone}") };
-    Site { node: NodeId(id), zone, role: Role::Open, room: u64::MAX }
+    Site { node: NodeId(id), zone, role: Role::Open, room: u64::MAX, is_strained: false }
 }
 
 /// The zone of a cluster's nth node, if they take turns.
@@ -116,8 +116,7 @@ impl World {
             let moving = new.first().map(|&to| Move { from: gone.first().copied(), to });
             effort.moves.extend(moving.map(|moving| (*shard, moving)));
             effort.reorders += usize::from(moving.is_none());
-            self.shards[*shard] =
-                Placed { nodes: nodes.clone(), moving, bytes: self.shards[*shard].bytes, stalled: None };
+            self.shards[*shard] = Placed { nodes: nodes.clone(), moving, stalled: None, ..before.clone() };
         }
         let moving: Vec<Move> = self.shards.iter().filter_map(|shard| shard.moving).collect();
         assert!(moving.len() <= self.limits.cluster);
