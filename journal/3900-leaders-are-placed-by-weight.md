@@ -66,3 +66,5 @@ Three nodes were offered 440,000 messages a second with the hot shard, while the
 |---|---|---|
 | Handovers by load | 0 | 2 |
 | Failed sends in seconds 8 to 14 | 182,099 | 104,897 |
+
+With the median, `tokens-hot-shard` at a tenth of its rate made one record and three handovers. It has not been run at its full rate.
