@@ -28,7 +28,7 @@ Details that took thought:
 - **The usual time of a sync is learnt only while background work is nearly idle,** or after slowing it has not helped. A plain minimum over a window would double with each window under a lasting load.
 - **Exports, pages and backlogs now have threads of their own.** Otherwise entries for a follower would queue behind a resting export.
 - **A slower export needs more of the log.** The sender forgot an export 30 to 60 s after its last chunk, and then reclaimed what was older than `history`. A receiver that needed longer to
-  catch up would have begun again, for ever. An export is now kept for twice as long again as it took. Keeping it for as long as any follower lags was rejected, since erasure waits for it.
+  catch up would have begun again, for ever. An export is now kept for three times as long as it took. Keeping it for as long as any follower lags was rejected, since erasure waits for it.
 
 The backup's rests and erasure's are gone. `--move-rate` stays, because it also limits what a planned move takes of the network, which the budget does not see.
 Turns at merging stay, because they make merges rarer.
@@ -55,11 +55,25 @@ The second goes by the wait for a core alone. This is `cold-replay` with 20,000 
 |---|---|---|---|---|
 | Before | 99; 619 ms | 67 MB/s | 0 | 0.38 |
 | First signal | 25; 73 ms | 50 MB/s | 0 | 0.27 |
-| Second, at 15% (chosen) | 19; 65 ms | 31 MB/s | 0 | 0.61 |
+| Second, at 15% | 19; 65 ms | 31 MB/s | 0 | 0.61 |
 | Second, at 7% | 19; 50 ms | 33 MB/s | 0 | 0.19 |
 | Second, with hardly any replays | 21; 86 ms | | 0 | 2.19 |
 
-The replays that don't fit wait, here for up to 41 s.
+The replays that don't fit wait, here for up to 41 s. The limit is now 10%, because a node adds no worker above 12%.
+
+A zone returns after `history` to the nodes of one core, at 240,000 a second. Under 0.04 cores were stolen, but the machine's other cores were overloaded in the first and last rows.
+
+| | p99 of the median second after the return; of the worst | The copies take | It leads again after |
+|---|---|---|---|
+| Before | 178; 1,294 ms | 5 s | 7 s |
+| First signal | 104; 205 ms | 14 s | Over 22 s |
+| Second signal | 161; 897 ms | 14 s | Over 22 s |
+
+I had thought the copies were all of it. But the last row's worst seconds came as they ended, when the workers began to send the log at twice the traffic plus 64 MiB a second. That pace now falls
+while the leader's input waits. Its gain has not been measured. A copy without which its shard has no majority is not paced at all.
+
+Nodes with a core to spare gain little. Three of two cores each, with TLS at 225,000 a second and their folders in memory, had a p99 of about 42 ms in the median second without the budget, and about 37 with it.
+The latter leaves out the run's first 15 s, whose p99 reached 1.4 s. The generator lagged by up to 385 ms then, and it and the nodes used 2.6 of their 8 cores, so I blame the machine. That is not proven.
 
 ## In the simulator
 

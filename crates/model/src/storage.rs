@@ -403,6 +403,8 @@ pub struct List {
 /// chunk may be asked for again, until the next one is. A message that is missing here goes as a [tombstone](crate::message).
 #[derive(Debug)]
 pub struct Export {
+    /// The shard may not serve without this copy, so it does not yield to other shards' messages.
+    pub is_urgent: bool,
     /// The space.
     pub space: SpaceId,
     /// The receiver. It pulls one transfer of a space at a time, so its next one ends the last.

@@ -92,9 +92,10 @@ fn pull_arrived(replica: Option<&Shard>, from: NodeId, pull: Chunk, cx: &mut Con
             let Some(job) = cx.local.jobs.expect_export(from, &pull) else {
                 return;
             };
+            let is_urgent = replica.is_transfer_urgent(cx.read());
             cx.local.jobs.push(Job::Export(
                 job,
-                Export { space: replica.state.space, to: from, transfer, chunk: number },
+                Export { space: replica.state.space, to: from, transfer, chunk: number, is_urgent },
             ));
         }
         None => cx.send(from, Kind::Chunk(Chunk { shard, transfer, number, ..Chunk::default() })),

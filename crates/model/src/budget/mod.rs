@@ -30,8 +30,9 @@ const BURST: Duration = Duration::from_millis(20);
 pub const LONG_INPUT_WAIT: Duration = Duration::from_millis(6);
 /// The workers are strained if they have spent this share of a period in steps with long waits.
 const STRAINED_SHARE: f64 = 0.3;
-/// The cores are strained if the workers have waited for one for this share of the time.
-const CORE_WAIT_SHARE: f64 = 0.15;
+/// The cores are strained if the workers have waited for one for this share of the time. That is below the share at which a
+/// node adds no worker, so background work never keeps it from adding one.
+const CORE_WAIT_SHARE: f64 = 0.1;
 /// The disk is strained if the log's syncs take twice as long as usual, and this much more.
 const SYNC_MARGIN: Duration = Duration::from_millis(4);
 /// The usual time of a sync is a mean over about this long, or ten times as long while background work may be part of it.
@@ -71,7 +72,7 @@ impl Task {
         match (job, ticket) {
             (Job::Checkpoint(_), _) => Some(Task::Checkpoint),
             (Job::Import(..), _) => Some(Task::Import),
-            (Job::Export(..), _) => Some(Task::Export),
+            (Job::Export(_, export), _) => (!export.is_urgent).then_some(Task::Export),
             (Job::Backup(..), _) => Some(Task::Replay),
             (Job::Cold(_, job), _) => Some(Task::of_cold(&job.work)),
             (Job::Load(..), _) | (_, None | Some(Ticket { is_small: true, .. })) => None,

@@ -31,7 +31,7 @@ pub(super) struct Readers {
     replays: ReadPool,
     backlogs: ReadPool,
     exports: ReadPool,
-    /// The node's own reads that never rest: entries for followers, and leaders' sweeps.
+    /// The node's own reads that never rest: entries for followers, chunks of urgent transfers, and leaders' sweeps.
     own_reads: ReadPool,
     read_starts: Arc<ReadStarts>,
 }
@@ -77,8 +77,9 @@ impl Readers {
             (_, Some(ticket)) => ticket.place,
             // A backup takes turns with the subjects that read pages, as one more of them.
             (Job::Backup(..), None) => Place::of(u64::MAX),
-            // Entries are an owner of their own, so that they wait for one sweep at most.
+            // Each kind is an owner, so that entries wait for one urgent chunk and one sweep at most.
             (Job::Entries(..), None) => Place::of(1),
+            (Job::Export(..), None) => Place::of(2),
             (_, None) => Place::default(),
         };
         pool.queue.push(place, (job, ticket));

@@ -752,15 +752,26 @@ impl Shard {
 
     /// Whether followers that are far behind must leave room for the traffic, because the shard serves without them.
     fn must_catching_up_yield(&self, cx: ReadContext) -> bool {
+        cx.view.is_busy && self.serves_without_laggards(cx)
+    }
+
+    /// Whether the shard may be unable to serve until a replica has copied it.
+    pub fn is_transfer_urgent(&self, cx: ReadContext) -> bool {
+        if self.consensus.leads() {
+            !self.serves_without_laggards(cx)
+        } else {
+            self.consensus.leader().is_none()
+        }
+    }
+
+    fn serves_without_laggards(&self, cx: ReadContext) -> bool {
         let is_current = |follower: &Follower| {
             follower.matched + 1 >= self.consensus.log().first_in_memory()
                 && self.followers.replica_on(follower.id.node(), cx.now) == Some(follower.id)
                 && self.followers.stuck_for(follower.id, cx.now).is_zero()
         };
         let current = self.consensus.followers().filter(is_current).map(|it| it.id).chain([self.id()]);
-        cx.view.is_busy
-            && !self.followers.needs_all_voters
-            && self.is_majority(&current.collect::<SmallVec<[_; 4]>>(), None)
+        !self.followers.needs_all_voters && self.is_majority(&current.collect::<SmallVec<[_; 4]>>(), None)
     }
 
     /// Reads entries back for followers that have fallen behind what is in memory, an append at a time.
@@ -780,8 +791,9 @@ impl Shard {
                 continue;
             };
             let fixed_rate = cx.view.config.move_bytes_per_second / cx.view.leaders.max(1) as u64;
+            let input_wait = Duration::from_micros(cx.view.health.input_wait_micros.into());
             if follower.waiting
-                && (!must_yield || heard.pace.allows_more(log.total_bytes(), fixed_rate, cx.now))
+                && (!must_yield || heard.pace.allows_more(log.total_bytes(), fixed_rate, input_wait, cx.now))
                 && !heard.fetching
                 && !heard.takes_no_entries
                 && cx.local.jobs.for_followers < MAX_FETCHES

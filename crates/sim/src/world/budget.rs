@@ -6,6 +6,7 @@
 use std::ops::Range;
 use std::time::Duration;
 
+use runnel_engine::WorkerDelays;
 use runnel_model::budget::{Budget, Cost, Debt, PERIOD, Task, Waits};
 use runnel_model::time::Instant;
 use runnel_store::Store;
@@ -14,6 +15,8 @@ use super::storage::{DiskEvent, Storage, Work};
 use crate::agenda::{Moment, micros, millis};
 use crate::chance::Chance;
 
+/// Enough to slow catching up, and too little for a handover.
+pub const STRAINED_WORKERS: WorkerDelays = WorkerDelays { client_wait: millis(5), run_share: 1.0 };
 /// For how long messages wait, or don't, at a stretch.
 const SPELLS: Range<Duration> = millis(200)..millis(60_000);
 const UPKEEP_CPU: Range<Duration> = micros(100)..millis(20);
@@ -61,8 +64,8 @@ impl Background {
 }
 
 impl Storage {
-    /// For how long an event must be put off for the budget's sake.
-    pub fn rest_before(&mut self, event: &DiskEvent, now: Moment) -> Option<Duration> {
+    /// For how long an event must be put off for the budget's sake, and as which task.
+    pub fn rest_before(&mut self, event: &DiskEvent, now: Moment) -> Option<(Duration, Task)> {
         let background = self.background.as_mut()?;
         let task = match event {
             DiskEvent::Read(job) => Task::of(job, None)?,
@@ -74,6 +77,6 @@ impl Storage {
             DiskEvent::Chore(_) => Task::Tidying,
             DiskEvent::Sync | DiskEvent::TakeRead { .. } | DiskEvent::Report(..) => return None,
         };
-        background.admit(task, &self.store, now)
+        Some((background.admit(task, &self.store, now)?, task))
     }
 }

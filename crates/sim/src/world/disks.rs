@@ -5,6 +5,7 @@
 use std::time::Duration;
 
 use runnel_engine::life_cycle::Ending;
+use runnel_model::budget::Task;
 use runnel_model::read_queue::Ticket;
 use runnel_model::storage::{Done, Job};
 use runnel_proto::NodeId;
@@ -65,6 +66,12 @@ impl World {
     pub fn store_counter(&self, id: NodeId, wanted: &str) -> Option<u64> {
         let counters = self.process(id)?.storage.store.counters();
         counters.into_iter().find(|(name, _)| *name == wanted).map(|(_, count)| count)
+    }
+
+    /// How often any node has put off a task for the sake of its budget.
+    pub fn rests_of(&mut self, task: Task) -> u64 {
+        self.coverage.add("budget", format!("rests of {task:?}"), 0);
+        self.coverage.count(&format!("budget: rests of {task:?}"))
     }
 
     pub(super) fn begin_chores(&mut self, id: NodeId) {
@@ -132,8 +139,8 @@ impl World {
         if process.is_paused || is_hung {
             return process.storage.put_off.push(event);
         }
-        if let Some(rest) = process.storage.rest_before(&event, now) {
-            self.coverage.add("budget", "rests", 1);
+        if let Some((rest, task)) = process.storage.rest_before(&event, now) {
+            self.coverage.add("budget", format!("rests of {task:?}"), 1);
             return self.disk_later(id, rest, event);
         }
         let (store, mut done) = (process.storage.store.clone(), Vec::new());

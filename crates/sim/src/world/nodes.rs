@@ -18,7 +18,7 @@ use runnel_proto::{NodeId, ShardId, frame, id};
 use runnel_store::Opened;
 use runnel_store::memory::Drive;
 
-use super::budget::Background;
+use super::budget::{Background, STRAINED_WORKERS};
 use super::output::{Gatherer, Output};
 use super::past::Past;
 use super::storage::{Storage, Trap, Work};
@@ -316,6 +316,9 @@ impl World {
             }
         };
         proven.into_iter().for_each(|proven| broker.succeed(proven));
+        if self.setup.is_strained {
+            broker.set_worker_delays(STRAINED_WORKERS);
+        }
         let process = ProcessId(self.chance.number());
         let (heard, inbox, threads, syncs, dismissed, turn_at) = Default::default();
         self.node(id).process = Some(Box::new(Process {

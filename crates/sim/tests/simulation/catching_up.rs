@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use runnel_client::protocol::Operation;
+use runnel_model::budget::Task;
 use runnel_sim::{ClientId, Setup, Subject, World};
 use runnel_store::Options;
 
@@ -14,7 +15,7 @@ const ABSENCE: Duration = seconds(6);
 fn load_until(world: &mut World, client: ClientId, is_done: impl Fn(&World) -> bool) -> Duration {
     let began = world.now();
     while !is_done(world) {
-        assert!(world.now() < began + 2 * ABSENCE, "the node does not catch up");
+        assert!(world.now() < began + 3 * ABSENCE, "the node does not catch up");
         for _ in 0..10 {
             world.send(client, &Subject::new("default", "load"), 2_000);
         }
@@ -24,9 +25,9 @@ fn load_until(world: &mut World, client: ClientId, is_done: impl Fn(&World) -> b
 }
 
 /// Lets C miss some traffic. Once it is back and `on_return` has run, `check` gets the time that it took to catch up.
-fn catch_up(on_return: fn(&mut World), check: fn(Duration) -> bool) {
+fn catch_up(is_strained: bool, on_return: fn(&mut World), check: fn(Duration) -> bool) {
     let setup = |seed| {
-        let mut setup = Setup { options: Options::default(), ..Setup::plain(3, seed) };
+        let mut setup = Setup { options: Options::default(), is_strained, ..Setup::plain(3, seed) };
         setup.config.move_bytes_per_second = 100_000;
         setup
     };
@@ -45,12 +46,61 @@ fn catch_up(on_return: fn(&mut World), check: fn(Duration) -> bool) {
 
 #[test]
 fn a_follower_that_is_not_needed_catches_up_at_about_twice_the_traffic() {
-    catch_up(|_| {}, |took| (ABSENCE / 2..ABSENCE).contains(&took));
+    catch_up(false, |_| {}, |took| (ABSENCE / 2..ABSENCE).contains(&took));
+}
+
+#[test]
+fn a_leader_whose_input_waits_feeds_it_more_slowly_but_still_faster_than_the_traffic() {
+    catch_up(true, |_| {}, |took| (ABSENCE * 3 / 2..ABSENCE * 5 / 2).contains(&took));
 }
 
 #[test]
 fn a_follower_that_is_needed_catches_up_at_once() {
-    catch_up(|world| world.kill(B), |took| took < ABSENCE / 4);
+    for is_strained in [false, true] {
+        catch_up(is_strained, |world| world.kill(B), |took| took < ABSENCE / 4);
+    }
+}
+
+#[test]
+fn a_copy_yields_to_messages_only_while_its_shard_serves_without_it() {
+    let rests_of_exports = |seed, on_return: fn(&mut World)| {
+        let mut setup = Setup { is_strained: true, ..with_short_memory(seed) };
+        (setup.config.retained_entries, setup.options.chunk_bytes) = (8, 256);
+        setup.disk_latency = Duration::from_micros(10)..Duration::from_micros(20);
+        setup.latency = setup.disk_latency.clone();
+        let mut world = World::ready(setup);
+        world.run_until("A leads", seconds(10), |world| world.leader(SHARD) == Some(A));
+        let client = world.add_client();
+        for _ in 0..4 {
+            let end = world.now() + Duration::from_millis(300);
+            load_until(&mut world, client, |world| world.now() >= end);
+            world.run_for(seconds(1));
+        }
+        // A node that has restarted can give only the entries that it has replayed.
+        for node in [A, B] {
+            world.kill(node);
+            world.start(node);
+            world.run_for(seconds(5));
+        }
+        // The copy must not end before the leader knows what has happened.
+        let leader = world.leader(SHARD).unwrap();
+        world.hang_reads(leader);
+        assert!(world.wipe(C));
+        world.start(C);
+        world.run_for(seconds(2));
+        on_return(&mut world);
+        world.run_for(Duration::from_millis(1_500));
+        world.release_reads(leader);
+        world.run_until("C has a copy", seconds(60), |world| world.counter(C, "transfers") > 0);
+        world.rests_of(Task::Export)
+    };
+    let lose_follower = |world: &mut World| {
+        world.kill(if world.leader(SHARD) == Some(A) { B } else { A });
+    };
+    // Each seed has spells in which no message waits.
+    let seeds = [0, 1, 2, 3, 4, 5];
+    assert_eq!(seeds.map(|seed| rests_of_exports(seed, lose_follower)), [0; 6]);
+    assert_ne!(seeds.map(|seed| rests_of_exports(seed, |_| {})), [0; 6]);
 }
 
 /// Raft ignores a request to campaign while a change of members has yet to be applied.

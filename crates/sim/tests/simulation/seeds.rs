@@ -214,7 +214,9 @@ fn tails_keep_every_promise_in_every_family_of_faults() {
 fn seeds_of_every_family_keep_every_promise_while_background_work_yields() {
     let campaign = simulate_all(&FAMILIES.map(|first| STRAINED + first..STRAINED + first + 6));
     assert!(campaign.failures.is_empty(), "{:#?}", campaign.failures);
-    assert!(campaign.coverage.count("budget: rests") > 0);
+    for task in ["Checkpoint", "Merge", "Tidying", "Export", "Replay"] {
+        assert!(campaign.coverage.count(&format!("budget: rests of {task}")) > 0, "{task}");
+    }
 }
 
 #[test]

@@ -44,9 +44,9 @@ use crate::read::{self, Finder};
 const MAX_ENDED: usize = 64;
 /// An export is forgotten when nothing was asked of it for a whole period of this length.
 const PERIOD_MS: LogTime = 30_000;
-/// One that has ended is kept for so many times as long as it took, while its log is followed. A follower is sent twice the
-/// shard's traffic, so catching up takes about as long as the transfer did.
-const CATCH_UP_FACTOR: u64 = 2;
+/// One that has ended is kept for so many times as long as it took, while its log is followed. A follower is sent at least
+/// one and a half times the shard's traffic, so catching up takes up to twice as long as the transfer did.
+const CATCH_UP_FACTOR: u64 = 3;
 /// What is passed over counts this much towards a chunk's size, so that each chunk's work is bounded.
 const PASSED_OVER_BYTES: usize = 16;
 /// A chunk ends after this long, however small it is. A full chunk of tiny messages from a slow disk would outlast
@@ -148,7 +148,7 @@ impl Exports {
     }
 
     fn find_or_begin(&self, parts: &Parts, export: &Export) -> Option<Arc<Mutex<Progress>>> {
-        let (&Export { space, to, transfer, chunk }, open) = (export, &mut self.table.lock().open);
+        let (&Export { space, to, transfer, chunk, .. }, open) = (export, &mut self.table.lock().open);
         let has_same_ends = |open: &Open| (open.space, open.to) == (space, to);
         let known = open.iter().position(|open| has_same_ends(open) && open.transfer == transfer);
         let (progress, replay_from, periods_to_catch_up) = match known {

@@ -213,8 +213,10 @@ fn a_transfer_from_before_the_cutoff_delays_its_sender_and_sets_its_receiver_bac
     receiver.wait(HISTORY);
     erase(&mut receiver);
     for chunk in 0.. {
-        let export =
-            Job::Export(JobId(0), Export { space: SPACE, to: runnel_proto::NodeId(2), transfer: 1, chunk });
+        let export = Job::Export(
+            JobId(0),
+            Export { space: SPACE, to: runnel_proto::NodeId(2), transfer: 1, chunk, is_urgent: false },
+        );
         let Done::Exported(_, Some(chunk)) = run(&sender.store, export).unwrap() else { break };
         let import = Import { space: SpaceId(10), replaces: SpaceId(0), may_have_last_copy: false, chunk };
         run(&receiver.store, Job::Import(JobId(0), import)).unwrap();

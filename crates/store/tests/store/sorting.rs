@@ -53,7 +53,7 @@ fn neither_a_short_history_is_sorted_nor_a_log_that_is_being_exported() {
         if is_exported {
             let export = Job::Export(
                 JobId(0),
-                Export { space: SPACE, to: runnel_proto::NodeId(2), transfer: 1, chunk: 0 },
+                Export { space: SPACE, to: runnel_proto::NodeId(2), transfer: 1, chunk: 0, is_urgent: false },
             );
             assert!(matches!(run(&rig.store, export), Ok(Done::Exported(_, Some(_)))));
         }

@@ -25,7 +25,9 @@ fn export(store: &Store, transfer: u64, chunk: u64) -> Option<Bytes> {
 
 fn export_to(to: NodeId, store: &Store, transfer: u64, chunk: u64) -> Option<Bytes> {
     let mut done = Vec::new();
-    store.run(Job::Export(JobId(0), Export { space: SPACE, to, transfer, chunk }), &mut done).unwrap();
+    store
+        .run(Job::Export(JobId(0), Export { space: SPACE, to, transfer, chunk, is_urgent: false }), &mut done)
+        .unwrap();
     done.retain(|done| !matches!(done, Done::DamagedMessages(_)));
     let Ok([Done::Exported(_, chunk)]) = <[Done; 1]>::try_from(done) else { panic!("not exported") };
     chunk
@@ -252,7 +254,7 @@ fn the_entries_after_a_transfer_outlast_their_history_until_it_is_forgotten() {
 }
 
 #[test]
-fn the_entries_after_a_slow_transfer_are_kept_for_twice_as_long_again_as_it_took() {
+fn the_entries_after_a_slow_transfer_are_kept_for_three_times_as_long_as_it_took() {
     let mut rig = source(0);
     rig.checkpoint().unwrap();
     assert!(export(&rig.store, 1, 0).is_some());
@@ -271,7 +273,7 @@ fn the_entries_after_a_slow_transfer_are_kept_for_twice_as_long_again_as_it_took
         assert!(is_there_after(&mut rig, 1) && export(&rig.store, 1, chunk).is_some());
     }
     (5..).map_while(|chunk| export(&rig.store, 1, chunk)).for_each(drop);
-    assert!(is_there_after(&mut rig, 8));
+    assert!(is_there_after(&mut rig, 12));
     assert!(!is_there_after(&mut rig, 4));
 }
 
@@ -560,7 +562,7 @@ fn interleaved(rig: &Rig) -> std::sync::Arc<Store> {
 
 /// Adds a space's next chunk to those that it has given, and says whether there was one.
 fn pull(store: &Store, space: SpaceId, chunks: &mut Vec<Bytes>) -> bool {
-    let export = Export { space, to: NodeId(2), transfer: 1, chunk: chunks.len() as u64 };
+    let export = Export { space, to: NodeId(2), transfer: 1, chunk: chunks.len() as u64, is_urgent: false };
     let Ok(Done::Exported(_, chunk)) = run(store, Job::Export(JobId(0), export)) else {
         panic!("not exported")
     };
