@@ -33,14 +33,26 @@ The HTTP feed lost its task. The reader at the feed's head polls the tail, and t
 
 `benchmark_relay.py`, in the debug profile at opt-level 2, on eight cores of a shared host, with uvloop. CPU for each token in µs. The plain server runs at the same time as its relay.
 
-| | Before | After | Steal |
-|---|---|---|---|
-| Python: plain; relay | 79; 222 (2.8 times) | 83; 133 (1.6 times) | 0.04 |
-| Node: plain; relay | 49; 129 (2.6 times) | 48; 87 (1.8 times) | 0.2 to 0.3 |
-| Three nodes on three cores, 50,000 tokens a second to browsers | 58 | 53 | 0.1 to 0.2 |
+Each cell has three runs, made in pairs with the other column's. Steal was under 0.9 cores, and mostly under 0.2.
 
-**A cost that I had not expected:** the Python relay's median wait rose from 1.9 to 4.7 ms. A writer's messages wait up to 5 ms for company, and each follow used to take them along at once.
-The p99 did not change. Part of the gain is therefore fuller packets.
+| | Before | After |
+|---|---|---|
+| Python relay | 222, 238, 252 | 133, 145, 142 |
+| That over plain events | 2.80, 2.74, 2.77 | 1.59, 1.76, 1.57 |
+| Node relay | 129, 140, 125 | 87, 87, 80 |
+| That over plain events | 2.63, 2.57, 2.60 | 1.80, 1.94, 1.89 |
+| Three nodes on three cores, with 50,000 tokens a second to browsers | 58, 60, 57 | 53, 59, 55 |
+| Those tokens' p99 wait, in ms | 90, 91, 78 | 56, 56, 56 |
+| The same nodes at 25,000 a second | 89, 99, 82 | 87, 86, 86 |
+
+The targets were 1.5 times in Python, 2 times in Node, and 30 µs on the nodes. Pushing alone meets only Node's. [A flush interval](3841-a-writer-s-flush-interval.md) meets all three.
+
+**I had expected the nodes to gain a fifth, and they gained little.** They use over two of their three cores at either rate, so what pushing saves seems to go into smaller batches, and shows as a shorter wait.
+A profile at 50,000 a second gave, of 52 µs: 12 to the HTTP threads' kernel time, 10 to their own code, 26 to the engine and 3 to the log. The functions of `follows` themselves had 0.5.
+A write to a socket for each token, beside its replication, leaves no way to 30 µs but fewer events. The debug profile's assertions inflate the engine's share. No release build was measured.
+
+**A cost that I had not expected:** the Python relay's median wait rose from about 2 to 5 ms, and its p99 from 8.0 to 8.8. A writer's messages wait up to 5 ms for company, and each follow probably took them along at once.
+Part of the gain would then be fuller packets. I did not measure that part by itself.
 
 ## What the simulator found
 

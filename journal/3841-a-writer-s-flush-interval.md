@@ -15,12 +15,13 @@ All of a client's intervals count from one origin, so its writers share their pa
 
 ## Measurements
 
-As in journal 3840, with 50 tokens a second in each answer. CPU for each token in µs, and its median wait in ms in brackets.
+As in journal 3840, with 50 tokens a second in each answer. CPU for each token in µs, in three runs, and the median wait in ms in brackets.
 
 | | No interval | 100 ms |
 |---|---|---|
-| Python relay, beside 83 for plain events | 133 (5) | 97 (55) |
-| Node relay, beside 48 | 87 (6) | 60 (54) |
-| The nodes, with browsers | 53 (25) | 27 (65) |
+| Python relay, beside 83, 83 and 90 for plain events | 133, 145, 142 (5) | 97, 102, 105 (55) |
+| Node relay, beside 48, 45 and 42 | 87, 87, 80 (6) | 60, 58, 53 (54) |
+| The nodes, with 50,000 tokens a second to browsers | 53, 59, 55 (27) | 27, 23, 24 (69) |
+| The same at 25,000 a second | 87, 86, 86 (11) | 32, 28, 36 (62) |
 
 It is off by default, because the median token waits half the interval.
