@@ -343,3 +343,6 @@ When you add an entry, add one line for it to the list where it belongs.
 - [3840](3840-the-standing-follow.md) A tail is a follow that its answers do not end, and its next call is its credit.
 - [3841](3841-a-writer-s-flush-interval.md) A flush interval only puts off telling the connection, so order and refusals are untouched.
 - [3900](3900-leaders-are-placed-by-weight.md) Leaders are placed by width times a heat that the controller records slowly, and growth splits shards to equal widths.
+- [3820](3820-a-fold-repeats-its-sends.md) A fold repeats what each send would have done, so replicas agree without a new rule for the backlog.
+- [3821](3821-outcomes-go-to-a-ring.md) Outcomes go to one ring, and only those that are still awaited are filed.
+- [3822](3822-rows.md) Rows save 34 bytes in each log and no CPU that could be measured. They wait for format 9.
