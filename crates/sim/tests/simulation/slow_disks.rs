@@ -74,8 +74,10 @@ fn a_slow_leader_keeps_a_shard_that_cannot_do_without_it() {
 /// A second election would need the same syncs as the first.
 #[test]
 fn no_election_is_given_up_while_its_votes_are_being_synced() {
-    let syncs = [1_700, 2_500, 4_000].map(Duration::from_millis);
-    for (sync, slow) in syncs.into_iter().flat_map(|sync| [B, C].map(|it| (sync, it))) {
+    // The vote waits for the batch that is being written, and for its own. At 4 s, those are so large that they take several syncs.
+    let syncs =
+        [(1_700, 2), (2_500, 2), (4_000, 5)].map(|(sync, count)| (Duration::from_millis(sync), count));
+    for ((sync, count), slow) in syncs.into_iter().flat_map(|sync| [B, C].map(|it| (sync, it))) {
         for phase in 0..4 {
             let setup = |_| Setup { options: Options::default(), ..Setup::plain(3, phase) };
             play_so_often(1, setup, |world, client| {
@@ -84,8 +86,8 @@ fn no_election_is_given_up_while_its_votes_are_being_synced() {
                 load_for(world, client, seconds(5) + sync * phase as u32 / 4);
                 let before = term(world, B);
                 world.kill(A);
-                // The vote waits for the batch that is being written. A large batch takes three syncs.
-                world.run_until("there is a leader", 6 * sync, |world| world.leader(SHARD).is_some());
+                let limit = count * sync + seconds(1) / 2;
+                world.run_until("there is a leader", limit, |world| world.leader(SHARD).is_some());
                 assert_eq!(term(world, B), before + 1, "with syncs of {sync:?} on node {slow}");
             });
         }
