@@ -346,3 +346,5 @@ When you add an entry, add one line for it to the list where it belongs.
 - [3820](3820-a-fold-repeats-its-sends.md) A fold repeats what each send would have done, so replicas agree without a new rule for the backlog.
 - [3821](3821-outcomes-go-to-a-ring.md) Outcomes go to one ring, and only those that are still awaited are filed.
 - [3822](3822-rows.md) Rows save 34 bytes in each log and no CPU that could be measured. They wait for format 9.
+- [3950](3950-a-starting-node-outvoted-its-own-clock.md) A starting node's clock counts if its own bounds back it, and the bounds of a dispute do not put it in quarantine.
+- [3951](3951-the-check-of-elections-frames-and-gaps.md) A check of slow elections, splits, large frames and gaps found no fault, and tightened two tests.

@@ -483,10 +483,10 @@ impl Clock {
         self.own = Reading { interval: Interval::point(offset), at: now, trust, ..Reading::default() };
     }
 
-    /// Whether this node's bounds contradict those that a peer had at some moment between `since` and now.
-    pub fn rules_out(&self, earliest: LogTime, latest: LogTime, since: Instant) -> bool {
-        let theirs = Interval::between(earliest, latest, micros(since), self.own.at);
-        self.bounds.is_some_and(|bounds| !bounds.at(self.own.at).agrees_with(theirs))
+    /// Whether a peer's wall clock fits the peer's own bounds, so that a second clock backs it.
+    pub fn is_backed_by_bounds(heartbeat: &Heartbeat) -> bool {
+        let Heartbeat { earliest, latest, wall, .. } = *heartbeat;
+        earliest != 0 && wall.abs_diff(wall.min(latest).max(earliest)) <= NEAR as u64 / 1_000
     }
 
     /// Whether a peer's vote lies outside the bounds, and is not known to be wrong, so that they might be stretched to take it in.
@@ -511,6 +511,10 @@ impl Clock {
             let theirs = self.reckoning;
             self.reckoning = own.filter(|it| it.widened(JUMP).agrees_with(theirs)).unwrap_or(theirs);
             self.is_set = true;
+            // Checked bounds that are so wide end at two clocks in dispute. This node's may be one, and lie just outside.
+            if leap_margin(theirs) < NEAR {
+                self.dispute = Some(Dispute { awaits_third_until: self.own.at + SUDDEN_DISPUTE });
+            }
         }
     }
 

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use runnel_cluster::clock::{Leap, Reading};
+use runnel_cluster::clock::{Clock, Leap, Reading};
 use runnel_cluster::peer::{Heartbeat, Moment, Trust};
 use runnel_model::config::{Boot, TICK};
 use runnel_model::notes::{Note, SavedClock};
@@ -127,10 +127,8 @@ impl Node {
         }
         // A late reading is only blurred. It can keep narrow bounds checked, but could not bring wide ones together.
         if is_timely || now < since + STALE && self.view.clock.is_confirmed(now) {
-            // A peer that is only starting has kept time through its restart, if it has bounds that are not this node's.
-            let has_kept_time = heartbeat.health.serving
-                || heartbeat.earliest != 0
-                    && self.view.clock.rules_out(heartbeat.earliest, heartbeat.latest, since);
+            // A peer that is only starting has kept time through its restart, however wide its bounds have become.
+            let has_kept_time = heartbeat.health.serving || Clock::is_backed_by_bounds(heartbeat);
             let reading = match is_quarantined {
                 true => Reading::quarantined(heartbeat.earliest, heartbeat.latest, since, now)
                     .reckoning(heartbeat.reckoning, since)

@@ -672,21 +672,85 @@ fn a_leader_whose_two_clocks_jump_less_than_a_second_together_stamps_nothing_wit
     }
 }
 
-#[test]
-fn a_node_that_restarts_does_not_take_its_time_from_one_whose_two_clocks_have_run_away() {
-    for percent in [30, 100, -30] {
-        let mut world = World::ready(Setup::plain(3, 0));
+/// Kills two nodes so long apart, has both of A's clocks drift for 20 s, and starts B. The script goes on 3 s later.
+fn restart_beside_runaway_clocks(
+    (percents, seeds): (&[i64], u64),
+    (first, apart, second): (NodeId, Duration, NodeId),
+    script: impl Fn(&mut World, ClientId),
+) {
+    for (&percent, seed) in percents.iter().flat_map(|it| (0..seeds).map(move |seed| (it, seed))) {
+        println!("{percent}%, seed {seed}");
+        let mut world = World::ready(Setup::plain(3, seed));
         let client = world.add_client();
-        world.kill(C);
-        world.run_for(seconds(12));
+        world.kill(first);
+        world.run_for(apart);
         world.sent(client);
-        world.kill(B);
+        world.kill(second);
         world.drift_clock(A, percent, true);
         world.run_for(seconds(20));
         world.start(B);
         world.run_for(seconds(3));
-        assert_nothing_ends_early(&mut world, client, |world| world.start(C));
+        script(&mut world, client);
         assert_log_error(&mut world, client, 0);
+    }
+}
+
+/// It matters whose heartbeat comes first, and to which side a millisecond is rounded, so this needs many seeds.
+#[test]
+fn a_node_that_restarts_does_not_take_its_time_from_one_whose_two_clocks_have_run_away() {
+    let drifts = (&[8, 15, 20, 30, 100, -12, -30][..], 8);
+    restart_beside_runaway_clocks(drifts, (C, seconds(12), B), |world, client| {
+        assert_nothing_ends_early(world, client, |world| world.start(C))
+    });
+}
+
+/// B's bounds are so wide that they take in both clocks, and A's take in only its own. B needs C in order to serve.
+#[test]
+fn a_node_that_was_long_down_does_not_take_its_time_from_one_whose_two_clocks_have_run_away() {
+    restart_beside_runaway_clocks((&[30, 100, -30], 4), (B, seconds(200), C), |world, _| {
+        world.start(C);
+        world.run_for(seconds(3));
+    });
+}
+
+/// A known issue. To both nodes, this looks just like a B that has booted with a wrong clock.
+#[test]
+#[should_panic(expected = "the log's time is ahead")]
+fn a_node_that_reboots_does_not_take_its_time_from_one_whose_two_clocks_have_run_away() {
+    let mut world = World::ready(Setup::plain(3, 0));
+    let client = world.add_client();
+    world.kill(C);
+    world.run_for(seconds(12));
+    world.sent(client);
+    world.cut_power(B);
+    world.drift_clock(A, 30, true);
+    world.run_for(seconds(20));
+    world.start(B);
+    world.run_for(seconds(3));
+    let ahead = new_message_ahead_by(&mut world, client);
+    assert!(ahead <= 400, "the log's time is ahead by {ahead} ms");
+}
+
+/// The step is within what B's monotonic clock can have drifted meanwhile, so B's bounds do not expose it.
+#[test]
+fn a_clock_that_was_set_wrong_while_its_node_was_down_changes_nothing_beside_only_one_other() {
+    for (down, step) in [(5, 600), (5, -600), (100, 5_000), (100, -5_000)] {
+        for seed in 0..4 {
+            println!("{step} ms in {down} s, seed {seed}");
+            let mut world = World::ready(Setup::plain(3, seed));
+            let client = world.add_client();
+            world.run_for(seconds(12));
+            world.kill(B);
+            world.run_for(seconds(down));
+            world.kill(C);
+            world.step_clock(B, step);
+            world.start(B);
+            world.run_for(seconds(1));
+            if world.is_waiting(B) {
+                world.start(C);
+            }
+            assert_time_stays_right(&mut world, client, seconds(10));
+        }
     }
 }
 
