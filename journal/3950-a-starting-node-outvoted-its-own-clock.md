@@ -32,5 +32,8 @@ the node sees that its wall clock has left the line of its monotonic one. A new 
 A B that has rebooted has no bounds. If A's clocks have run away by more than its bounds allow, both nodes see just what they would if B had booted with a wrong clock, which is far more common.
 Taking in both clocks would never be early, but one node that boots with a wrong clock beside an absent one would then delay everything by its error. So it is a known issue.
 
+Of 400 new seeds with drifts and leaps, one failed: in 23395084, at 56320005 with these fixes, a shard logged a lasting leap where none had lasted. It has not been traced, and these fixes are not ruled out as its cause.
+An earlier build passed 300 seeds of that family, but takes another course in each. One guess is that `follows_leap` takes a peer's `Wrong` for a quarantine that has been served, though a clock that has jumped within wide bounds says the same.
+
 **Tests.** `a_node_that_restarts_does_not_take_its_time_from_one_whose_two_clocks_have_run_away` now has 56 runs, with the mutant `clock-starting-node-outvotes-itself`.
 `a_node_that_was_long_down_does_not_take_its_time_from_one_whose_two_clocks_have_run_away` has `clock-starting-peer-is-no-witness`.
