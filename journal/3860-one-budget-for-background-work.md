@@ -74,6 +74,10 @@ while the leader's input waits. Its gain has not been measured. A copy without w
 
 Nodes with a core to spare gain little. Three of two cores each, with TLS at 225,000 a second and their folders in memory, had a p99 of about 42 ms in the median second without the budget, and about 37 with it.
 The latter leaves out the run's first 15 s, whose p99 reached 1.4 s. The generator lagged by up to 385 ms then, and it and the nodes used 2.6 of their 8 cores, so I blame the machine. That is not proven.
+A second pair of 25 s each had a worst window of 72 ms without the budget and 49 with it, with about 0.1 cores stolen.
+
+**A rebuild may be slowed for nothing.** `cold-rebuild` at a scale of 0.08, on a disk that other programs used too, copied 146 MB/s without the budget and 71 with it. The worst windows were 39 and 41 ms, with 0.06 and 0.55 cores stolen.
+The budget cannot tell its own work from another program's as the cause of a wait. I did not trace which limit it was.
 
 ## In the simulator
 
