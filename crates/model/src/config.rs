@@ -81,6 +81,8 @@ pub struct Config {
     pub checkpoint_bytes: u64,
     /// Or after this long, if anything has changed.
     pub checkpoint_age: Duration,
+    /// How many changed records a worker copies for a checkpoint in one step.
+    pub checkpoint_slice: usize,
     /// How many entries' places a node keeps in memory for replicas that lag. Older ones are archived in its log.
     pub retained_entries: usize,
     /// A topic that has more eras of settings than this forgets them after its next recount.
@@ -163,6 +165,7 @@ impl Default for Config {
             cache_age: Duration::from_secs(120),
             checkpoint_bytes: 128 << 20,
             checkpoint_age: Duration::from_secs(10),
+            checkpoint_slice: 1_024,
             retained_entries: 1 << 20,
             retained_eras: 32,
             backlog_bytes: 64 << 20,

@@ -1,4 +1,7 @@
-//! A worker's part of a checkpoint. It collects one shard's changes in each step, so that no step is long.
+//! A worker's part of a checkpoint. It copies a slice of one shard's changed records in each step, so that no step is long.
+//!
+//! That shard applies no entries from its first slice to its last, so what is saved is its state at one index. It goes on
+//! proposing and replicating them, and the other shards do not wait at all.
 
 use std::collections::BTreeSet;
 
@@ -10,6 +13,10 @@ use runnel_proto::ShardId;
 use runnel_shard::context::{Context, NodeEvent, NodeView};
 
 use super::Worker;
+
+/// A step copies a further slice for each so many calls that it has applied. Copying them takes less time than the calls
+/// did, and a busy worker's steps are so long that a shard would otherwise wait too long for its last slice.
+const CALLS_PER_SLICE: u64 = 64;
 
 /// What the node has decided for one checkpoint.
 #[derive(Clone, Copy, Default)]
@@ -38,9 +45,16 @@ pub(super) struct Collection {
     plan: CheckpointPlan,
     remaining: BTreeSet<ShardId>,
     collected: Vec<Collected>,
+    /// The calls that the worker has applied since it last asked for [`Collection::take_slices`].
+    pub calls: u64,
 }
 
 impl Collection {
+    /// How many slices this step may copy. Call it once in each step.
+    pub fn take_slices(&mut self) -> usize {
+        1 + (std::mem::take(&mut self.calls) / CALLS_PER_SLICE) as usize
+    }
+
     pub fn move_shard(&mut self, shard: ShardId, to: &mut Collection) {
         if self.remaining.remove(&shard) {
             to.plan = self.plan;
@@ -76,8 +90,8 @@ impl Worker {
         std::mem::take(&mut self.collection.collected)
     }
 
-    /// Collects up to the first shard that has changes. Every shard must have written all that it has.
-    pub(super) fn collect(&mut self, view: &NodeView, now: Instant, log: &mut impl Log) {
+    /// Collects up to the first shard that has changes, and so many slices of that. Every shard must have written all that it has.
+    pub(super) fn collect(&mut self, slices: usize, view: &NodeView, now: Instant, log: &mut impl Log) {
         let Worker { shards, local, quotas, out, collection, .. } = self;
         let mut cx = Context { now, view, local, quotas, out };
         let CheckpointPlan { number, stale, may_carry } = collection.plan;
@@ -86,6 +100,14 @@ impl Worker {
         paused.retain(|shard| collection.remaining.remove(shard));
         while let Some(shard) = paused.pop().or_else(|| collection.remaining.pop_first()) {
             let Some(replica) = shards.get_mut(shard) else { continue };
+            let was_copying = replica.state.is_copying();
+            if replica.state.has_changes()
+                && !replica.awaits_checkpoint()
+                && !replica.state.copy_changes(slices * view.config.checkpoint_slice)
+            {
+                collection.remaining.insert(shard);
+                break;
+            }
             let unapplied = replica.unapplied_from(stale, may_carry, &mut cx, log);
             let mut note = replica.checkpoint_note();
             // Entries are kept through one checkpoint only, so a member that stays behind holds up no reclaiming.
@@ -101,7 +123,7 @@ impl Worker {
             });
             let offspring = replica.state.take_offspring(|| cx.quotas.new_space());
             collection.collected.push(Collected { note, changes, offspring, needs_log_from });
-            if replica.checkpoint_collected() {
+            if replica.checkpoint_collected() || was_copying {
                 shards.touch(shard);
             }
             if has_changes && paused.is_empty() {

@@ -252,8 +252,9 @@ impl Worker {
         }
         self.serve_ready_sets(view, now);
         self.serve_lanes(view, now);
+        let slices = self.collection.take_slices();
         if self.is_collecting() {
-            self.collect(view, now, log);
+            self.collect(slices, view, now, log);
         }
         Stepped::Done
     }
@@ -268,7 +269,9 @@ impl Worker {
         let is_finish_due = replica.is_finish_due(is_step_full, cx.read());
         let to_apply = if replica.leader().is_some() { 0 } else { replica.state.pending_bytes() };
         let (is_syncing, due) = (replica.is_syncing(), replica.next_deadline(now));
-        self.shards.count_work(shard, LEADER_WEIGHT * (self.local.counters.calls_applied - applied_before));
+        let calls = self.local.counters.calls_applied - applied_before;
+        self.shards.count_work(shard, LEADER_WEIGHT * calls);
+        self.collection.calls += calls;
         if is_finish_due {
             self.unfinished.insert(shard);
             self.bytes_to_finish += to_apply;
@@ -327,7 +330,9 @@ impl Worker {
             let Some(replica) = shards.get_mut(shard) else { continue };
             let applied_before = cx.local.counters.calls_applied;
             replica.finish(&mut cx);
-            shards.count_work(shard, cx.local.counters.calls_applied - applied_before);
+            let calls = cx.local.counters.calls_applied - applied_before;
+            shards.count_work(shard, calls);
+            self.collection.calls += calls;
             if self.parallel.may_cut_step_short() && driver.is_pause_wanted() {
                 return;
             }

@@ -252,6 +252,20 @@ mod tests {
         assert_eq!((before.last, replica.state.record(replica.slot)), (19, before));
     }
 
+    #[test]
+    fn no_entry_is_applied_between_the_slices_of_a_checkpoint() {
+        let [mut whole, mut sliced] = [true; 2].map(Replica::new);
+        (1..20).for_each(|time| [&mut whole, &mut sliced].into_iter().for_each(|it| it.send(time)));
+        assert!(!sliced.state.copy_changes(0));
+        let header = EntryHeader { index: sliced.state.summary.index + 1, ..EntryHeader::default() };
+        sliced.state.append(header, Address(0), 20u64.to_le_bytes().to_vec().into());
+        let applies =
+            |it: &mut Replica| it.state.apply_next(header.index, &mut Counters::default()).is_some();
+        assert!(!applies(&mut sliced) && sliced.state.copy_changes(1) && !applies(&mut sliced));
+        assert_eq!(sliced.checkpoint(), whole.checkpoint());
+        assert!(applies(&mut sliced));
+    }
+
     /// Each has a new epoch, so it is its producer's next if its `epoch` is the highest so far.
     fn append_of(producer: u64, epoch: u64, count: u64) -> wire::Append {
         let producer = Some(wire::Producer { id: producer.to_string().into(), epoch, seq: 0 });

@@ -47,6 +47,7 @@ pub use table::{Eviction, HoldId, SlotId, Table};
 
 use handles::Handles;
 use runs::Runs;
+use table::RecordCopy;
 use unsaved::UnsavedParts;
 
 /// An entry that has been appended and not applied.
@@ -92,6 +93,8 @@ pub struct State {
     /// The sum of [`Table::checkpoint_bytes`] over all slots.
     dirty_bytes: u64,
     unsaved_parts: UnsavedParts,
+    /// What [`State::copy_changes`] has copied so far. No entry is applied while there is such a copy.
+    copy: Option<RecordCopy>,
     /// The entries that the newest checkpoint reflects, and the newest durable one.
     saving_index: u64,
     saved_index: u64,
@@ -124,6 +127,7 @@ impl State {
             saving_runs: Runs::default(),
             dirty_bytes: 0,
             unsaved_parts: UnsavedParts::default(),
+            copy: None,
             saving_index: 0,
             saved_index: 0,
             is_placeholder: false,
@@ -309,6 +313,19 @@ impl State {
         keys.flatten().map(|key| unread_key_bytes(key.name, self.summary.group_count(key.topic))).sum()
     }
 
+    /// Does a part of the work of [`State::take_changes`]: it copies up to `most` changed records, and says whether all have
+    /// been copied. No entry is applied from now until the changes are taken, so that they are the state at one index.
+    pub fn copy_changes(&mut self, most: usize) -> bool {
+        let copy = self.copy.get_or_insert_default();
+        self.table.copy_changed(copy, most);
+        copy.slots() == self.table.dirty().len()
+    }
+
+    /// Whether entries are waiting for [`State::take_changes`].
+    pub fn is_copying(&self) -> bool {
+        self.copy.is_some()
+    }
+
     /// Hands over what has changed since the last call, for a checkpoint.
     pub fn take_changes(&mut self) -> Changes {
         let room = Vec::with_capacity(self.placed.len() + self.placed.len() / 4);
@@ -316,7 +333,7 @@ impl State {
         (self.saving_index, self.dirty_bytes) = (self.summary.index, 0);
         self.unsaved_parts = UnsavedParts::default();
         self.saving_runs = self.runs.take();
-        let (records, unread) = self.table.begin_saving();
+        let (records, unread) = self.table.begin_saving(self.copy.take().unwrap_or_default());
         let mut summary = self.summary.clone();
         self.handles.encode(&self.table, &mut summary.handles);
         Changes {

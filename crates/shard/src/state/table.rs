@@ -170,6 +170,22 @@ pub struct Table {
     pub eviction: Eviction,
 }
 
+/// The first few of a table's changed records, as a checkpoint will store them.
+#[derive(Default)]
+pub(super) struct RecordCopy {
+    records: Records,
+    unread: Vec<Unread>,
+    /// For each changed slot that has been copied, whether the index will have a record of its name.
+    is_stored: Vec<bool>,
+}
+
+impl RecordCopy {
+    /// How many changed slots have been copied.
+    pub fn slots(&self) -> usize {
+        self.is_stored.len()
+    }
+}
+
 /// A vacant record has no bytes.
 fn encode(record: &Record, out: &mut Vec<u8>) {
     if !record.is_vacant() {
@@ -613,37 +629,47 @@ impl Table {
         self.dirty.iter().chain(&self.saving).filter(is_wanted).map(|&id| (self.key(id), self.encoded(id)))
     }
 
-    /// Copies what has changed. It stays in the table until [`Table::saved`].
-    pub fn begin_saving(&mut self) -> (Records, Vec<Unread>) {
-        assert!(self.saving.is_empty(), "one checkpoint runs at a time");
-        self.saving = std::mem::take(&mut self.dirty);
-        let (mut records, mut unread) = (Records::default(), Vec::new());
-        for (at, id) in self.saving.iter().enumerate() {
-            if at % WARM_AT_ONCE == 0 {
-                self.warm_records(&self.saving[at..self.saving.len().min(at + WARM_AT_ONCE)]);
-            }
-            let slot = &mut self.slots[id.0 as usize];
-            let record = match slot.place() {
-                None => slot.encoded(),
-                Some(place) => {
-                    self.scratch.clear();
-                    // This closes its stream, since the next message must mark the slot as unsaved.
-                    let record = self.decoded.get_mut(place).as_ref().expect("no call is being applied");
-                    encode(record, &mut self.scratch);
-                    &self.scratch
+    /// Adds up to `most` changed records to a copy. No record may have changed since the copy was begun.
+    pub(super) fn copy_changed(&mut self, copy: &mut RecordCopy, most: usize) {
+        let rest = &self.dirty[copy.slots()..];
+        let ids = &rest[..most.min(rest.len())];
+        for ids in ids.chunks(WARM_AT_ONCE) {
+            self.warm_records(ids);
+            for id in ids {
+                let slot = &self.slots[id.0 as usize];
+                let record = match slot.place() {
+                    None => slot.encoded(),
+                    Some(place) => {
+                        self.scratch.clear();
+                        // This closes its stream, since the next message must mark the slot as unsaved.
+                        let record = self.decoded.get_mut(place).as_ref().expect("no call is being applied");
+                        encode(record, &mut self.scratch);
+                        &self.scratch
+                    }
+                };
+                copy.is_stored.push(!record.is_empty());
+                if !record.is_empty() || slot.flags & STORED != 0 {
+                    if slot.flags & (UNREAD | LISTED) != 0 {
+                        let (place, was_listed) = (copy.records.len() as u32, slot.flags & LISTED != 0);
+                        copy.unread.push(Unread { place, was_listed });
+                    }
+                    copy.records.push(slot.key(), record);
                 }
-            };
-            let stored = if record.is_empty() { 0 } else { STORED };
-            if (slot.flags | stored) & STORED != 0 {
-                if slot.flags & (UNREAD | LISTED) != 0 {
-                    unread.push(Unread { place: records.len() as u32, was_listed: slot.flags & LISTED != 0 });
-                }
-                records.push(slot.key(), record);
             }
-            let listed = if slot.flags & UNREAD != 0 { LISTED } else { 0 };
-            slot.flags = slot.flags & (USED | HELD) | SAVING | stored | listed;
         }
-        (records, unread)
+    }
+
+    /// Completes a copy of what has changed. That stays in the table until [`Table::saved`].
+    pub(super) fn begin_saving(&mut self, mut copy: RecordCopy) -> (Records, Vec<Unread>) {
+        assert!(self.saving.is_empty(), "one checkpoint runs at a time");
+        self.copy_changed(&mut copy, usize::MAX);
+        self.saving = std::mem::take(&mut self.dirty);
+        for (id, is_stored) in self.saving.iter().zip(copy.is_stored) {
+            let flags = &mut self.slots[id.0 as usize].flags;
+            let listed = if *flags & UNREAD != 0 { LISTED } else { 0 };
+            *flags = *flags & (USED | HELD) | SAVING | listed | if is_stored { STORED } else { 0 };
+        }
+        (copy.records, copy.unread)
     }
 
     pub fn saved(&mut self) {
@@ -747,7 +773,7 @@ mod tests {
             assert_eq!(Record::decode(&table.encoded(id)).as_ref(), Ok(&record));
         }
         assert!((40_000..40_200).contains(&table.bytes()), "{}", table.bytes());
-        table.begin_saving();
+        table.begin_saving(RecordCopy::default());
         (0..3).for_each(|_| table.put_as(Keep::Encoded, id, &record));
         assert_eq!((table.take_bulk(), table.take_bulk()), (78, 0));
         table.put_as(Keep::Encoded, id, &Record::default());
@@ -765,7 +791,7 @@ mod tests {
         table.eviction = Eviction { second: 9, age: 2, ..Eviction::default() };
 
         // Until then a lookup in the index could find the record's older version.
-        table.begin_saving();
+        table.begin_saving(RecordCopy::default());
         assert_eq!(table.sweep(1), 0);
         table.saved();
         assert_eq!(table.sweep(1), 1);

@@ -31,7 +31,11 @@ impl State {
         if self.pending.front()?.header.index <= committed {
             self.prepare();
         }
-        if self.unreadable.is_some() || self.is_placeholder || !self.handles.are_loaded(&self.table) {
+        if self.unreadable.is_some()
+            || self.is_placeholder
+            || self.is_copying()
+            || !self.handles.are_loaded(&self.table)
+        {
             return None;
         }
         let ready = |entry: &mut Pending| {
