@@ -123,7 +123,7 @@ pub struct Config {
     pub calm: Duration,
     /// A shard is split when it takes more room than this.
     pub split_bytes: u64,
-    /// Or when it has applied more calls a second than this, which is about half of what one core can lead.
+    /// Or when it has applied more calls a second than this, which is about three quarters of what one core can lead.
     pub split_rate: u64,
     /// Both are judged over spans of this length, so that a burst splits nothing.
     pub split_after: Duration,
@@ -186,7 +186,7 @@ impl Default for Config {
             resume_interval: Duration::from_micros(25),
             calm: Duration::from_secs(3),
             split_bytes: 32 << 30,
-            split_rate: 200_000,
+            split_rate: 250_000,
             split_after: Duration::from_secs(30),
             balance_after: Duration::from_secs(10),
             balance_rate: 10_000,

@@ -9,8 +9,8 @@ use runnel_proto::Position;
 
 use crate::contents::Label;
 
-/// The most lives that one space keeps from a checkpoint to the next. They take 200 KiB.
-const MAX_LIVES: usize = 7_000;
+/// The most lives that one space keeps from a checkpoint to the next. They take 800 KiB.
+const MAX_LIVES: usize = 28_000;
 
 /// Of one space. It is not stored.
 #[derive(Clone, Debug)]

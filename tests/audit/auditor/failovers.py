@@ -20,8 +20,8 @@ EXCUSED_AFTER = SERVES_WITHIN = 10
 # How long a rival waits for a new leader. Some faults leave the old one in place, and it then answers at once.
 RIVAL_DEADLINE = 6
 PROBED_SHARDS = 4
-# With the default 60 shards, this has each refuse calls once a few hundred are in flight.
-SESSION_BYTES = "1MiB"
+# With the default 18 shards, this has each refuse calls once a few hundred are in flight.
+SESSION_BYTES = "318KiB"
 
 
 class Eager(Client):

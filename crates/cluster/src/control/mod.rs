@@ -43,10 +43,10 @@ pub const MAX_SHARDS: u32 = 4_096;
 /// Longer than a reboot, since rebuilding a node's replicas elsewhere copies all that it holds.
 const HEAL_AFTER: u64 = 600_000;
 
-/// Enough shards to spread evenly over the founders, and over fifteen nodes. Twice as many would cost three
-/// busy nodes more CPU, and 20 B for each channel.
+/// Few shards make larger entries, which cost less CPU and time (journal 3921). But they split for a grown cluster only once
+/// that has doubled, so a small one gets six for each founder, of which each node then still leads three.
 pub fn default_shards(nodes: u32) -> u32 {
-    (nodes * 4).max(60).next_multiple_of(nodes).min(MAX_SHARDS)
+    (nodes * 6).clamp(18, 60).max(nodes * 4).next_multiple_of(nodes).min(MAX_SHARDS)
 }
 
 /// Describes a new cluster. Of each founder it needs the address, the disk and the zone.

@@ -2,13 +2,18 @@ use runnel_proto::wire::admin::Kind;
 
 use super::*;
 
+/// With so many shards that a few more nodes can share them evenly.
 pub(super) fn founded(zones: &[&str]) -> Cluster {
+    founded_with(zones, |nodes| 60u32.next_multiple_of(nodes))
+}
+
+fn founded_with(zones: &[&str], shards: fn(u32) -> u32) -> Cluster {
     let founder = |(at, zone): (usize, &&str)| Member {
         address: format!("node:{at}"),
         zone: zone.to_string(),
         ..Member::default()
     };
-    found(1, zones.iter().enumerate().map(founder).collect(), default_shards(zones.len() as u32))
+    found(1, zones.iter().enumerate().map(founder).collect(), shards(zones.len() as u32))
 }
 
 fn administer(cluster: &mut Cluster, kind: Kind) -> Result<(), Code> {
@@ -51,7 +56,7 @@ fn join(cluster: &mut Cluster, address: &str) {
 fn a_new_cluster_is_at_rest() {
     for count in 1..=12 {
         for zones in [[""; 3], ["a", "b", "c"]] {
-            let cluster = founded(&zones.repeat(4)[..count]);
+            let cluster = founded_with(&zones.repeat(4)[..count], default_shards);
             assert_eq!(review(&cluster, &news(&cluster, &[])), None, "{count} nodes in {zones:?}");
         }
     }
@@ -237,6 +242,25 @@ fn one_hot_channel_splits_its_shard_only_twice() {
         }
     });
     assert_eq!(cluster.owners().count(), 62);
+}
+
+#[test]
+fn the_default_shards_give_each_node_several_to_lead_however_far_a_cluster_grows() {
+    for founders in [1, 3, 5, 9] {
+        let mut cluster = founded_with(&vec![""; founders], default_shards);
+        let sizes = [2 * founders.max(3), 40].into_iter().chain((founders == 3).then_some(200));
+        for nodes in sizes {
+            let applicants = (cluster.members.len()..nodes).map(|at| (format!("node:{at}"), String::new()));
+            cluster =
+                review(&cluster, &News { applicants: applicants.collect(), ..news(&cluster, &[]) }).unwrap();
+            grow_to_rest(&mut cluster, |_| Growth { shards_per_node: 4, ..Growth::default() });
+            assert_eq!(cluster.members.len(), nodes);
+            for member in &cluster.members {
+                let led = cluster.shards[1..].iter().filter(|shard| shard.nodes[0] == member.id).count();
+                assert!((3..=8).contains(&led), "node {} of {nodes} leads {led}", member.id);
+            }
+        }
+    }
 }
 
 #[test]

@@ -12,8 +12,8 @@ use slab::Slab;
 
 use crate::prefetch::prefetch;
 
-/// The most that one replica keeps, which take about 3 MiB. Further channels stream at the ordinary cost.
-const MAX_RECORDS: usize = 4_096;
+/// The most that one replica keeps, which take about 9 MiB. Further channels stream at the ordinary cost.
+const MAX_RECORDS: usize = 12_288;
 
 struct Entry<Owner> {
     owner: Owner,
