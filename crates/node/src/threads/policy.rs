@@ -48,6 +48,8 @@ const SHORTEST_INTERVAL: Duration = Duration::from_micros(250);
 const LONGEST_INTERVAL: Duration = Duration::from_millis(4);
 const STEPS_PER_INTERVAL: u32 = 3;
 const LONGEST_SPACING: Duration = Duration::from_micros(700);
+const STEPS_PER_INTERVAL_OF_TWO: u32 = 8;
+const SHORTEST_SPACING_OF_TWO: Duration = Duration::from_micros(100);
 const LONGEST_SPACING_OF_TWO: Duration = Duration::from_micros(300);
 
 /// How things have been since the last review.
@@ -119,10 +121,13 @@ impl Load {
 
 /// The least time between two steps of one of several workers. Without it, each batch from each other worker, and each packet
 /// from each worker of each peer, would cost a step of its own, and those steps would use up any number of cores.
-/// Two workers have few such batches.
+/// Two workers have few such batches, and a message waits for four of their steps (journal 3922).
 pub fn step_spacing(client_interval: Duration, workers: usize) -> Duration {
-    let longest = if workers == 2 { LONGEST_SPACING_OF_TWO } else { LONGEST_SPACING };
-    (client_interval / STEPS_PER_INTERVAL).clamp(SHORTEST_INTERVAL, longest)
+    if workers == 2 {
+        (client_interval / STEPS_PER_INTERVAL_OF_TWO).clamp(SHORTEST_SPACING_OF_TWO, LONGEST_SPACING_OF_TWO)
+    } else {
+        (client_interval / STEPS_PER_INTERVAL).clamp(SHORTEST_INTERVAL, LONGEST_SPACING)
+    }
 }
 
 /// How busy so many workers may be on average before another is added. Two may be busier, because a third costs a seventh more
@@ -251,15 +256,15 @@ mod tests {
     }
 
     #[test]
-    fn two_workers_with_many_calls_serve_clients_less_often_and_other_nodes_as_often() {
+    fn two_workers_with_many_calls_serve_clients_less_often_and_still_step_often() {
         let micros = |workers, clients, work| {
             let interval = load(workers, 1.5).client_interval(clients, work);
             [interval, step_spacing(interval, workers)].map(|it| it.as_micros())
         };
         assert_eq!(
             [2e5, 6.5e5, 2e6].map(|work| micros(2, 300, work)),
-            [[1_000, 300], [2_600, 300], [3_000, 300]]
+            [[1_000, 125], [2_600, 300], [3_000, 300]]
         );
-        assert_eq!([micros(2, 4, 2e6), micros(3, 300, 2e6)], [[250, 250], [1_000, 333]]);
+        assert_eq!([micros(2, 4, 2e6), micros(3, 300, 2e6)], [[250, 100], [1_000, 333]]);
     }
 }
