@@ -343,3 +343,6 @@ When you add an entry, add one line for it to the list where it belongs.
 - [3840](3840-the-standing-follow.md) A tail is a follow that its answers do not end, and its next call is its credit.
 - [3841](3841-a-writer-s-flush-interval.md) A flush interval only puts off telling the connection, so order and refusals are untouched.
 - [3900](3900-leaders-are-placed-by-weight.md) Leaders are placed by width times a heat that the controller records slowly, and growth splits shards to equal widths.
+- [3920](3920-a-checkpoint-in-slices.md) A checkpoint copies a shard's records in slices, and only that shard waits.
+- [3921](3921-eighteen-shards.md) A small cluster is founded with 18 shards.
+- [3922](3922-where-quiet-chat-waits.md) Where a quiet chat's message waits, and why two workers step more often.
