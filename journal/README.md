@@ -348,3 +348,6 @@ When you add an entry, add one line for it to the list where it belongs.
 - [3822](3822-rows.md) Rows save 34 bytes in each log and no CPU that could be measured. They wait for format 9.
 - [3950](3950-a-starting-node-outvoted-its-own-clock.md) A starting node's clock counts if its own bounds back it, and the bounds of a dispute do not put it in quarantine.
 - [3951](3951-the-check-of-elections-frames-and-gaps.md) A check of slow elections, splits, large frames and gaps found no fault, and tightened two tests.
+- [3920](3920-a-checkpoint-in-slices.md) A checkpoint copies a shard's records in slices, and only that shard waits.
+- [3921](3921-eighteen-shards.md) A small cluster is founded with 18 shards.
+- [3922](3922-where-quiet-chat-waits.md) Where a quiet chat's message waits, and why two workers step more often.

@@ -81,6 +81,8 @@ pub struct Config {
     pub checkpoint_bytes: u64,
     /// Or after this long, if anything has changed.
     pub checkpoint_age: Duration,
+    /// How many changed records a worker copies for a checkpoint in one step.
+    pub checkpoint_slice: usize,
     /// How many entries' places a node keeps in memory for replicas that lag. Older ones are archived in its log.
     pub retained_entries: usize,
     /// A topic that has more eras of settings than this forgets them after its next recount.
@@ -121,7 +123,7 @@ pub struct Config {
     pub calm: Duration,
     /// A shard is split when it takes more room than this.
     pub split_bytes: u64,
-    /// Or when it has applied more calls a second than this, which is about half of what one core can lead.
+    /// Or when it has applied more calls a second than this, which is about three quarters of what one core can lead.
     pub split_rate: u64,
     /// Both are judged over spans of this length, so that a burst splits nothing.
     pub split_after: Duration,
@@ -163,6 +165,7 @@ impl Default for Config {
             cache_age: Duration::from_secs(120),
             checkpoint_bytes: 128 << 20,
             checkpoint_age: Duration::from_secs(10),
+            checkpoint_slice: 1_024,
             retained_entries: 1 << 20,
             retained_eras: 32,
             backlog_bytes: 64 << 20,
@@ -183,7 +186,7 @@ impl Default for Config {
             resume_interval: Duration::from_micros(25),
             calm: Duration::from_secs(3),
             split_bytes: 32 << 30,
-            split_rate: 200_000,
+            split_rate: 250_000,
             split_after: Duration::from_secs(30),
             balance_after: Duration::from_secs(10),
             balance_rate: 10_000,

@@ -12,8 +12,8 @@ use slab::Slab;
 
 use crate::prefetch::prefetch;
 
-/// The most that one replica keeps, which take about 3 MiB. Further channels stream at the ordinary cost.
-const MAX_RECORDS: usize = 4_096;
+/// The most that one replica keeps, which take about 9 MiB. Further channels stream at the ordinary cost.
+const MAX_RECORDS: usize = 12_288;
 
 struct Entry<Owner> {
     owner: Owner,
@@ -250,6 +250,20 @@ mod tests {
         replica.state.table.age();
         assert!(replica.state.table.decoded(replica.slot).is_none());
         assert_eq!((before.last, replica.state.record(replica.slot)), (19, before));
+    }
+
+    #[test]
+    fn no_entry_is_applied_between_the_slices_of_a_checkpoint() {
+        let [mut whole, mut sliced] = [true; 2].map(Replica::new);
+        (1..20).for_each(|time| [&mut whole, &mut sliced].into_iter().for_each(|it| it.send(time)));
+        assert!(!sliced.state.copy_changes(0));
+        let header = EntryHeader { index: sliced.state.summary.index + 1, ..EntryHeader::default() };
+        sliced.state.append(header, Address(0), 20u64.to_le_bytes().to_vec().into());
+        let applies =
+            |it: &mut Replica| it.state.apply_next(header.index, &mut Counters::default()).is_some();
+        assert!(!applies(&mut sliced) && sliced.state.copy_changes(1) && !applies(&mut sliced));
+        assert_eq!(sliced.checkpoint(), whole.checkpoint());
+        assert!(applies(&mut sliced));
     }
 
     /// Each has a new epoch, so it is its producer's next if its `epoch` is the highest so far.
