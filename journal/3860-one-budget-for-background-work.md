@@ -72,6 +72,9 @@ A zone returns after `history` to the nodes of one core, at 240,000 a second. Un
 I had thought the copies were all of it. But the last row's worst seconds came as they ended, when the workers began to send the log at twice the traffic plus 64 MiB a second. That pace now falls
 while the leader's input waits. Its gain has not been measured. A copy without which its shard has no majority is not paced at all.
 
+`a-returning-zone-delays-calls` still shows its bug. In one run its p99 was 108, 128, 326 and 1,098 ms at its four loads, and 95 ms at the last without a return.
+Its six nodes share two cores, so their guarantees alone can take most of those.
+
 Nodes with a core to spare gain little. Three of two cores each, with TLS at 225,000 a second and their folders in memory, had a p99 of about 42 ms in the median second without the budget, and about 37 with it.
 The latter leaves out the run's first 15 s, whose p99 reached 1.4 s. The generator lagged by up to 385 ms then, and it and the nodes used 2.6 of their 8 cores, so I blame the machine. That is not proven.
 A second pair of 25 s each had a worst window of 72 ms without the budget and 49 with it, with about 0.1 cores stolen.
