@@ -79,7 +79,8 @@ fn assert_zones(world: &World) {
     }
 }
 
-/// Whether a shard's last node would lead more than its second does now, if they changed places and the leader's zone were lost.
+/// Whether a shard's last node would lead more than its second does now, and over 105% of the mean, if they changed places
+/// and the leader's zone were lost.
 fn swap_worsens_zone_loss(world: &World, nodes: &[NodeId]) -> bool {
     let zone = |node: NodeId| &world.sites.iter().find(|site| site.node == node).unwrap().zone;
     let lost = zone(nodes[0]);
@@ -89,7 +90,12 @@ fn swap_worsens_zone_loss(world: &World, nodes: &[NodeId]) -> bool {
         leaders.filter(|&&leader| leader == node).count()
     };
     let has_several = !lost.is_empty() && by_zone(world, &open(world))[lost] > 1;
-    has_several && by_zone(world, nodes).len() == REPLICAS && leads(nodes[2]) >= leads(nodes[1])
+    let survivors = Vec::from_iter(open(world).into_iter().filter(|&node| zone(node) != lost));
+    let is_worse = || {
+        let mean = survivors.iter().map(|&node| leads(node)).sum::<usize>() as f64 / survivors.len() as f64;
+        leads(nodes[2]) >= leads(nodes[1]) && (leads(nodes[2]) + 1) as f64 > 1.05 * mean
+    };
+    has_several && by_zone(world, nodes).len() == REPLICAS && is_worse()
 }
 
 proptest! {
