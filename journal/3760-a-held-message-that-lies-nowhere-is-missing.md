@@ -15,7 +15,7 @@ The survivor's records then hold messages of which it has no trace. Its exports 
 So a needless one costs a pass of repair, and nothing else. The export of a space that has been split or given up still starts again ([3105](3105-a-transfer-took-the-upper-half-for-deleted.md)), since no checkpoint of that space holds the message.
 
 **What else changes.** A leader that missed such a message used to take its whole replica for damaged. It now fetches that message, which also mends a copy that 3105 had spoilt.
-A node that is asked for an export between its own transfer and its next checkpoint gives tombstones, where it used to start again. It may log those as damaged. They go when the log has caught up.
+A node that is asked for an export between its own transfer and its next checkpoint gives tombstones, where it used to start again. It may log those as damaged, which [3970](3970-a-received-checkpoint-is-not-damaged.md) ends. They go when the log has caught up.
 
 **What stays.** The deletions that the salvage has undone bring back channels without their messages. Those are `DAMAGED`, status and backups say so, and deleting the channels again ends that.
 

@@ -351,3 +351,4 @@ When you add an entry, add one line for it to the list where it belongs.
 - [3920](3920-a-checkpoint-in-slices.md) A checkpoint copies a shard's records in slices, and only that shard waits.
 - [3921](3921-eighteen-shards.md) A small cluster is founded with 18 shards.
 - [3922](3922-where-quiet-chat-waits.md) Where a quiet chat's message waits, and why two workers step more often.
+- [3970](3970-a-received-checkpoint-is-not-damaged.md) What an export finds nowhere is damage only if a later checkpoint still holds it.

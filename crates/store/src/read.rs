@@ -333,6 +333,7 @@ pub struct Finder<'a> {
     known: &'a [(u64, Location)],
     run: RunReader,
     has_met_bad_sector: bool,
+    is_of_checkpoint: bool,
     plan: Plan,
 }
 
@@ -360,8 +361,15 @@ impl<'a> Finder<'a> {
             known,
             run: Default::default(),
             has_met_bad_sector: false,
+            is_of_checkpoint: false,
             plan: Plan::default(),
         }
+    }
+
+    /// For a caller that wants what a checkpoint holds, which the replica's log may have ended since. A message that
+    /// lies nowhere is then only [doubted](repair::Suspects::doubt).
+    pub fn of_checkpoint(self) -> Finder<'a> {
+        Finder { is_of_checkpoint: true, ..self }
     }
 
     /// Unless some are planned already, plans to read a few messages from `first` on: up to `last`, and about `bytes`.
@@ -458,7 +466,12 @@ impl<'a> Finder<'a> {
                 // A transfer leaves out what dies while it runs, and a salvage can take away the log of that death.
                 let is_held = |record: Record| record.keeps_locally(at);
                 if spoilt.is_none() && record(&view, self.space, self.key)?.is_some_and(is_held) {
-                    spoilt = Some(Verified::tombstone(self.key, LogTime::MAX));
+                    let tombstone = Verified::tombstone(self.key, LogTime::MAX);
+                    if self.is_of_checkpoint {
+                        parts.suspects.doubt(&view, self.space, at, tombstone.clone());
+                        return Ok(Some(tombstone));
+                    }
+                    spoilt = Some(tombstone);
                 }
                 return Ok(spoilt.inspect(|it| parts.suspects.note(self.space, at, it.clone())));
             }

@@ -42,6 +42,8 @@ pub struct Suspects(Mutex<SuspectTable>);
 struct SuspectTable {
     tombstones: BTreeMap<SpaceId, BTreeMap<Position, Verified>>,
     unannounced: BTreeSet<SpaceId>,
+    /// By space, and by the last entry of the checkpoint that held them.
+    doubts: BTreeMap<(SpaceId, u64), BTreeMap<Position, Verified>>,
 }
 
 impl Suspects {
@@ -51,6 +53,34 @@ impl Suspects {
         let suspects = table.tombstones.entry(space).or_default();
         if suspects.len() < MAX_SUSPECTS {
             suspects.insert(position, tombstone);
+        }
+    }
+
+    /// Notes a message that the checkpoint of `view` holds, and that lies nowhere. If that checkpoint came by a transfer,
+    /// this need not be damage: the sender left out what had died, and the log of that death follows.
+    pub fn doubt(&self, view: &View, space: SpaceId, position: Position, tombstone: Verified) {
+        let table = &mut *self.0.lock();
+        let doubts = table.doubts.entry((space, view.catalog.summaries[&space].index)).or_default();
+        if doubts.len() < MAX_SUSPECTS {
+            doubts.insert(position, tombstone);
+        }
+    }
+
+    /// Makes suspects of the doubted messages that a later checkpoint still holds, and forgets those that it does not.
+    pub fn settle_doubts(&self, view: &View) {
+        let has_moved_on = |&(space, index): &(SpaceId, u64), _: &mut _| {
+            view.catalog.summaries.get(&space).is_none_or(|summary| summary.index > index)
+        };
+        let due = Vec::from_iter(self.0.lock().doubts.extract_if(.., has_moved_on));
+        for ((space, _), doubts) in due {
+            for (position, tombstone) in doubts {
+                // The repair meets a fault again, and reports it.
+                if let Ok(Standing::Held(_)) | Err(_) =
+                    standing(view, space, tombstone.tombstone_key(), position)
+                {
+                    self.note(space, position, tombstone);
+                }
+            }
         }
     }
 
@@ -275,7 +305,7 @@ fn own_copy(
     position: Position,
 ) -> Result<Result<Verified, Remainder>, Fault> {
     let tail = Vec::from_iter(record.tail());
-    let mut finder = Finder::new(&view.catalog, space, key, &tail);
+    let mut finder = Finder::new(&view.catalog, space, key, &tail).of_checkpoint();
     let copy = finder.find(parts, &*view.index, position)?.filter(|it| !it.stored().is_tombstone());
     Ok(copy.ok_or(if finder.has_met_bad_sector() { Remainder::Unreadable } else { Remainder::Absent }))
 }

@@ -199,6 +199,7 @@ impl Store {
                 let catalog = parts.ledger.view().catalog;
                 self.imports.expire(&catalog);
                 parts.suspects.expire(&catalog);
+                parts.suspects.settle_doubts(&parts.ledger.view());
                 self.exports.expire(catalog.now());
                 Done::Checkpointed
             }

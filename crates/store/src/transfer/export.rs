@@ -404,9 +404,8 @@ impl Channel {
         chunk: &mut ChunkWriter,
     ) -> Result<bool, Fault> {
         let (key, position) = (Key { topic: self.topic, name: &self.name }, Position::new(self.life, seq));
-        if let Some(message) =
-            Finder::new(&view.catalog, space, key, &self.tail).find(parts, &*view.index, position)?
-        {
+        let mut finder = Finder::new(&view.catalog, space, key, &self.tail).of_checkpoint();
+        if let Some(message) = finder.find(parts, &*view.index, position)? {
             let message = if message.stored().is_tombstone() { message.no_later_than(time) } else { message };
             chunk.push(Item::Message(seq, &message.0));
             return Ok(true);

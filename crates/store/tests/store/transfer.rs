@@ -3,9 +3,13 @@
 use bytes::Bytes;
 use proptest::prelude::*;
 use prost::Message;
+use runnel_model::channel::Key;
 use runnel_model::codec::Malformed;
 use runnel_model::ids::SpaceId;
-use runnel_model::storage::{Done, Export, Import, Job, JobId, Missing, Read, Saved};
+use runnel_model::message::Stored;
+use runnel_model::storage::{
+    Changes, Checkpoint, Done, Export, FindCopies, Import, Job, JobId, Missing, Positioned, Read, Saved,
+};
 use runnel_model::summary::Summary;
 use runnel_proto::NodeId;
 use runnel_proto::wire::Group;
@@ -14,7 +18,7 @@ use runnel_store::{Error, Options, Store};
 
 use crate::jobs::flip;
 use crate::repair::repair_from;
-use crate::rig::{HISTORY, Rig, SPACE, TINY, counter, random, read_messages, run, tidy};
+use crate::rig::{HISTORY, Rig, SPACE, Shard, TINY, TOPIC, counter, random, read_messages, run, tidy};
 
 /// Above those that the rig's checkpoints give up.
 const COPY: SpaceId = SpaceId(20);
@@ -173,9 +177,8 @@ fn the_sender_goes_on_living_and_leaves_out_only_what_it_no_longer_holds() {
     assert!(then.check(&store, COPY).unwrap() >= 50);
 }
 
-/// The receiver never gets the log that would end those messages, as after a salvage.
-#[test]
-fn what_a_transfer_has_left_out_is_missing_in_the_copy_and_in_copies_of_that() {
+/// A transfer during which the channel "doomed" is deleted and reclaimed, and the shard as it was before.
+fn transfer_that_leaves_messages_out() -> (Vec<Bytes>, Shard) {
     let mut rig = Rig::on(&Drive::new(0));
     for _ in 0..200 {
         rig.send("doomed", 400);
@@ -190,7 +193,49 @@ fn what_a_transfer_has_left_out_is_missing_in_the_copy_and_in_copies_of_that() {
     tidy(&rig.store).unwrap();
     chunks.extend((1..).map_while(|chunk| export(&rig.store, 1, chunk)));
     assert!(rig.counter("exports_passed_over") > 100);
+    (chunks, then)
+}
 
+#[test]
+fn what_a_transfer_has_left_out_is_damage_only_if_a_later_checkpoint_still_holds_it() {
+    let (chunks, then) = transfer_that_leaves_messages_out();
+    let reports_damage = |store: &Store, job| {
+        let mut done = Vec::new();
+        store.run(job, &mut done).unwrap();
+        done.iter().any(|done| matches!(done, Done::DamagedMessages(SPACE)))
+    };
+    for gets_the_deletion in [true, false] {
+        let store = Drive::new(1).open(TINY).unwrap().store;
+        import_all(&store, SPACE, &chunks).unwrap();
+        for chunk in 0..chunks.len() as u64 + 100 {
+            let export = Export { space: SPACE, to: NodeId(3), transfer: 1, chunk, is_urgent: false };
+            assert!(!reports_damage(&store, Job::Export(JobId(0), export)));
+        }
+        let key = Key { topic: TOPIC, name: b"doomed" };
+        let mut tombstone = Vec::new();
+        Stored::encode_tombstone(&mut tombstone, key.topic, key.name, 0);
+        let wanted = Positioned { position: then.records["doomed"].position(100), bytes: tombstone.into() };
+        let find = FindCopies { space: SPACE, tombstones: vec![wanted], has_unsaved_entries: true };
+        assert!(!reports_damage(&store, Job::FindCopies(JobId(0), find)));
+
+        let checkpoint = |changes| {
+            let (spaces, next_space) = (vec![SPACE], SpaceId(10));
+            Job::Checkpoint(Checkpoint { spaces, next_space, changes, ..Checkpoint::default() })
+        };
+        assert!(!reports_damage(&store, checkpoint(Vec::new())), "only other spaces have moved on");
+        let summary = Summary { index: then.summary.index + 1, ..then.summary.clone() };
+        let mut changes = Changes { space: SPACE, summary, ..Changes::default() };
+        if gets_the_deletion {
+            changes.records.push(key, &[]);
+        }
+        assert_eq!(reports_damage(&store, checkpoint(vec![changes])), !gets_the_deletion);
+    }
+}
+
+/// The receiver never gets the log that would end those messages, as after a salvage.
+#[test]
+fn what_a_transfer_has_left_out_is_missing_in_the_copy_and_in_copies_of_that() {
+    let (chunks, then) = transfer_that_leaves_messages_out();
     let [survivor, joiner] = [1, 2].map(|seed| Drive::new(seed).open(TINY).unwrap().store);
     import_all(&survivor, SPACE, &chunks).unwrap();
     assert!(import_all(&joiner, SPACE, &export_all(&survivor)).unwrap().missing_messages > 100);
