@@ -391,9 +391,7 @@ async def test_a_message_that_gets_in_last_is_reported_beside_another_group(
     assert [it["id"] for it in store.of_type("ended")] == ["early", "late"]
 
 
-@pytest.mark.parametrize(
-    "life", ["same", pytest.param("next", marks=pytest.mark.xfail(strict=True, raises=AssertionError))]
-)
+@pytest.mark.parametrize("life", ["same", "next"])
 async def test_a_deletion_that_comes_late_covers_the_turns_that_it_takes(
     life: str, client: runnel.Client, topic: str, turns: Turns, store: Store, gate: Gate, spawn: Spawn
 ) -> None:

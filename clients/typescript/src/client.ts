@@ -444,7 +444,7 @@ export class Client implements AsyncDisposable {
     return limits.attemptWith(options, [...limits.CHANNEL_OPTIONS, "force"], () =>
       this.#ask(
         channel,
-        { $case: "delete", value: { force: limits.flag("force", options.force) } },
+        { $case: "delete", value: { force: limits.flag("force", options.force), expectedLast: undefined } },
         ignore,
         options,
       ),

@@ -59,6 +59,8 @@ pub enum Operation {
         /// Even if it has unread messages.
         force: bool,
     },
+    /// An unforced delete that is refused with `WRONG_POSITION` if the channel exists and ends elsewhere.
+    DeleteIfEndsAt(Channel, Position),
     /// Lists a page of one shard's channels.
     List {
         /// Which shard.
@@ -265,7 +267,12 @@ impl Operation {
             Operation::Read(channel, start, limit) => (channel, read(start, limit, false)),
             Operation::ReadSome(channel, start, limit) => (channel, read(start, limit, true)),
             Operation::Inspect(channel) => (channel, Kind::Inspect(Empty {})),
-            Operation::Delete { channel, force } => (channel, Kind::Delete(wire::Delete { force })),
+            Operation::Delete { channel, force } => {
+                (channel, Kind::Delete(wire::Delete { force, expected_last: None }))
+            }
+            Operation::DeleteIfEndsAt(channel, last) => {
+                (channel, Kind::Delete(wire::Delete { force: false, expected_last: Some(last) }))
+            }
             Operation::List { shard, topic, prefix, after, unread_by } => {
                 return list(shard, topic, prefix, after, unread_by);
             }

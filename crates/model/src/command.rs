@@ -181,6 +181,8 @@ pub enum Change<'a> {
     Skip(Position),
     Delete {
         force: bool,
+        /// A channel that ends elsewhere stays.
+        expected_last: Option<Position>,
     },
     /// An attach for at most so many messages, if the group's token is still the call's.
     Borrow {
@@ -768,7 +770,10 @@ impl<'a> Change<'a> {
                 [kind, death | u64::from(!reason.is_empty()), round.map_or(0, |round| round + 1)]
             }
             Change::Skip(position) => [180, position.life, position.seq],
-            Change::Delete { force } => [8, force.into(), 0],
+            Change::Delete { force, expected_last: None } => [8, force.into(), 0],
+            Change::Delete { force, expected_last: Some(last) } => {
+                [13 + u64::from(force), last.life, last.seq]
+            }
             Change::Borrow { turn } => [9, turn, 0],
             Change::Lease { span, condition } => [12, span.into(), lease_flags(condition)],
             Change::CommitAndSuspend { position, is_time, .. } => {
@@ -800,7 +805,10 @@ impl<'a> Change<'a> {
                 },
             },
             180 => Change::Skip(Position::new(first, second)),
-            8 => Change::Delete { force: first != 0 },
+            8 => Change::Delete { force: first != 0, expected_last: None },
+            13 | 14 => {
+                Change::Delete { force: kind == 14, expected_last: Some(Position::new(first, second)) }
+            }
             9 => Change::Borrow { turn: first },
             10 | 11 => Change::CommitAndSuspend {
                 position: Position::new(first, second),

@@ -963,6 +963,7 @@ export interface GroupInfo {
 
 export interface Delete {
   force: boolean;
+  expectedLast: Position | undefined;
 }
 
 export interface List {
@@ -6948,13 +6949,16 @@ export const GroupInfo: MessageFns<GroupInfo> = {
 };
 
 function createBaseDelete(): Delete {
-  return { force: false };
+  return { force: false, expectedLast: undefined };
 }
 
 export const Delete: MessageFns<Delete> = {
   encode(message: Delete, writer: BinaryWriter = new BinaryWriter()): BinaryWriter {
     if (message.force !== false) {
       writer.uint32(8).bool(message.force);
+    }
+    if (message.expectedLast !== undefined) {
+      Position.encode(message.expectedLast, writer.uint32(18).fork()).join();
     }
     return writer;
   },
@@ -6978,6 +6982,14 @@ export const Delete: MessageFns<Delete> = {
             }
 
             message.force = reader.bool();
+            continue;
+          }
+          case 2: {
+            if (tag !== 18) {
+              break;
+            }
+
+            message.expectedLast = Position.decode(reader, reader.uint32());
             continue;
           }
         }

@@ -198,7 +198,7 @@ impl Shard {
             }
             6 => self.change(channel, Change::Attach),
             7 if amount < 20 => self.change(channel, Change::SuspendFor(5 * amount)),
-            7 if amount < 40 => self.change(channel, Change::Delete { force: true }),
+            7 if amount < 40 => self.change(channel, Change::Delete { force: true, expected_last: None }),
             7 => self.change(channel, Change::Lease { span: amount as u32, condition: Default::default() }),
             8 => drop(self.buffered.save()),
             9 => self.buffered.restart(),

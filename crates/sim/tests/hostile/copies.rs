@@ -44,7 +44,7 @@ fn no_kind_of_call_gets_the_outcome_of_another_even_after_a_restart() {
         call::Kind::Suspend(Suspend { end: Some(suspend::End::Duration(1)), commit: None }),
         call::Kind::Resume(Empty {}),
         call::Kind::Fail(Default::default()),
-        call::Kind::Delete(Delete { force: true }),
+        call::Kind::Delete(Delete { force: true, expected_last: None }),
     ];
     for first in &kinds {
         let (mut node, first) = (Node::new(), numbered(1, first.clone()));

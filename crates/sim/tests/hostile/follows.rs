@@ -136,7 +136,7 @@ fn what_was_read_for_a_lease_is_judged_again_before_it_goes_out() {
     let cases = [
         (false, suspend(), &[][..]),
         (false, Kind::Attach(wire::Attach::default()), &["DISPLACED"]),
-        (false, Kind::Delete(wire::Delete { force: true }), &[]),
+        (false, Kind::Delete(wire::Delete { force: true, expected_last: None }), &[]),
         (true, Kind::Fail(Default::default()), &[]),
         (true, commit, &["[2]"]),
     ];
@@ -219,7 +219,7 @@ fn a_holder_is_told_of_an_abandonment_whether_it_came_before_the_channel_or_afte
         let create = append(0, Form { abandon_after: 3_000, ..Form::default() });
         let mut calls = [Kind::Attach(wire::Attach::default()), create];
         calls.rotate_left(usize::from(!attaches_first));
-        scene.start(0, Kind::Delete(wire::Delete { force: true }));
+        scene.start(0, Kind::Delete(wire::Delete { force: true, expected_last: None }));
         for call in calls {
             scene.start(0, call);
             scene.run(50);

@@ -197,7 +197,7 @@ fn the_subject_that_fills_the_disk_is_refused_while_others_still_have_room() {
 }
 
 fn delete_chat(node: &mut Node) {
-    let delete = Kind::Delete(wire::Delete { force: true });
+    let delete = Kind::Delete(wire::Delete { force: true, expected_last: None });
     assert_eq!(refusal(node.call(OPERATOR, "", "chat", delete)), None);
 }
 

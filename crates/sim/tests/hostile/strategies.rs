@@ -126,7 +126,7 @@ fn call_kind() -> impl Strategy<Value = call::Kind> {
             .prop_map(|(end, commit)| Kind::Suspend(wire::Suspend { end, commit })),
         4 => (option::weighted(0.9, start), small_number())
             .prop_map(|(start, limit)| Kind::Read(wire::Read { start, limit, may_end_early: limit % 2 == 1, generation: (limit % 3 == 1).then_some(0) })),
-        1 => any::<bool>().prop_map(|force| Kind::Delete(wire::Delete { force })),
+        1 => any::<bool>().prop_map(|force| Kind::Delete(wire::Delete { force, expected_last: None })),
         1 => (prefix(), channel(), small_number())
             .prop_map(|(prefix, after, limit)| Kind::List(wire::List { prefix, after, limit, unread: limit % 2 == 1 })),
         3 => option::weighted(0.9, admin).prop_map(|kind| Kind::Admin(wire::Admin { kind })),

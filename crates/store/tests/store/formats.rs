@@ -134,7 +134,7 @@ fn the_commands_of_an_entry() {
         change(Change::SuspendFor(5)),
         change(Change::Resume),
         change(Change::Fail { reason: "", round: None, cause: runnel_model::channel::FailCause::Message }),
-        change(Change::Delete { force: true }),
+        change(Change::Delete { force: true, expected_last: None }),
         change(Change::Borrow { turn: 5 }),
         change(Change::CommitAndSuspend { position: Position::new(5, 6), end: 7, is_time: true }),
         change(Change::Lease { span: 5, condition: LeaseCondition::default() }),

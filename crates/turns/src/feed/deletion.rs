@@ -3,8 +3,8 @@
 //! 1. It takes a lease, which displaces the worker. Nobody else commits from then on.
 //! 2. It records an `end` for each unfinished turn, so the records decide how a turn has ended, here as everywhere.
 //! 3. It reports the turns and the deletion, since nobody could do that after a crash that followed the deletion.
-//! 4. It commits for every group, and deletes without `force`. The broker refuses that if a record has come since, and it
-//!    begins again.
+//! 4. It commits for every group, and deletes on condition that the conversation still ends where its event says. If the
+//!    broker refuses that, it begins again. So the last call is safe however late it comes.
 
 use std::time::Duration;
 
@@ -30,8 +30,6 @@ const RACES: &[Code] =
     &[Code::Unread, Code::WrongPosition, Code::Displaced, Code::HoldLost, Code::NoSuchChannel, Code::NotHeld];
 /// A deletion is refused once other records have got in first this often.
 const MAX_ROUNDS: u32 = 100;
-/// Beyond any record, and exact in JavaScript.
-const WHOLE_LIFE: u64 = (1 << 53) - 1;
 const ENDS_AT_ONCE: usize = 1_000;
 
 /// Says whether it has deleted the channel. It leaves that to the caller if there is no feed, or no such conversation.
@@ -50,7 +48,7 @@ impl Feed {
             let info = io.inspect(channel.clone()).await?;
             let round = if info.last.is_none() {
                 // A name can be suspended before its first message.
-                let deleted = io.call(Operation::Delete { channel: channel.clone(), force: false }).await;
+                let deleted = io.call(Operation::DeleteIfEndsAt(channel.clone(), Position::default())).await;
                 unless(&[Code::NoSuchChannel], deleted).map(|deleted| deleted.is_some())
             } else if force || info.groups.iter().all(|group| group.unread == 0) {
                 self.delete_under_lease(name, force).await.map(|()| true)
@@ -67,7 +65,6 @@ impl Feed {
 
     async fn delete_under_lease(&self, name: &str, force: bool) -> Outcome<()> {
         let (io, channel) = (&self.topic.io, self.topic.channel(name));
-        let (began, mut reported) = (io.now(), None);
         let deletion = async |held: Held| {
             let info = io.inspect(channel.clone()).await?;
             let mut last = info.last.ok_or(Failure::Refused(Code::NoSuchChannel.into()))?;
@@ -76,30 +73,15 @@ impl Feed {
                 last = self.end_and_report(name).await?.unwrap_or(last);
             }
             self.report_removal("deleted", name, last).await?;
-            reported = Some(last);
             // It is refused if the lease has ended while the feed was slow.
             commit(io, &channel, &held, last).await?;
             for group in info.groups.into_iter().filter(|group| force && group.name != DEFAULT) {
                 let channel = channel.clone().for_group(group.name);
                 with_lease(io, &channel, async |held| commit(io, &channel, &held, last).await).await?;
             }
-            io.call(Operation::Delete { channel: channel.clone(), force: false }).await.map(drop)
+            io.call(Operation::DeleteIfEndsAt(channel.clone(), last)).await.map(drop)
         };
-        let outcome = with_lease(io, &channel, deletion).await;
-        if let Some(last) = reported.filter(|_| io.now() - began >= LEASE / 2) {
-            self.report_if_gone(name, last.life).await.map_err(|it| Failure::Unknown(it.error().clone()))?;
-        }
-        outcome
-    }
-
-    /// A deletion that has outlasted its lease may have taken turns that were answered after its event.
-    async fn report_if_gone(&self, name: &str, life: u64) -> Outcome<()> {
-        let io = self.topic.io.ending_by(self.topic.io.now() + self.topic.io.timeout);
-        if io.inspect(self.topic.channel(name)).await?.last.is_some_and(|last| last.life == life) {
-            return Ok(());
-        }
-        let feed = Feed { topic: Topic { io, ..self.topic.clone() } };
-        feed.report_removal("deleted", name, Position::new(life, WHOLE_LIFE)).await
+        with_lease(io, &channel, deletion).await
     }
 
     /// Gives the last position, or nothing if the conversation cannot be read. Deleting it is the only remedy then.

@@ -940,10 +940,12 @@ class GroupInfo(_message.Message):
     def __init__(self, name: _Optional[str] = ..., committed: _Optional[_Union[Position, _Mapping]] = ..., unread: _Optional[int] = ..., holder: _Optional[str] = ..., paused: _Optional[_Union[Paused, _Mapping]] = ..., failure_reason: _Optional[str] = ...) -> None: ...
 
 class Delete(_message.Message):
-    __slots__ = ("force",)
+    __slots__ = ("force", "expected_last")
     FORCE_FIELD_NUMBER: _ClassVar[int]
+    EXPECTED_LAST_FIELD_NUMBER: _ClassVar[int]
     force: bool
-    def __init__(self, force: bool = ...) -> None: ...
+    expected_last: Position
+    def __init__(self, force: bool = ..., expected_last: _Optional[_Union[Position, _Mapping]] = ...) -> None: ...
 
 class List(_message.Message):
     __slots__ = ("prefix", "after", "limit", "unread")

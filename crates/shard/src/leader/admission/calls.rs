@@ -220,7 +220,9 @@ impl Leading<'_> {
                 }
             }
             call::Kind::Skip(message) => Change::Skip(*message),
-            call::Kind::Delete(delete) => Change::Delete { force: delete.force },
+            call::Kind::Delete(delete) => {
+                Change::Delete { force: delete.force, expected_last: delete.expected_last }
+            }
             call::Kind::Release(_) => return self.log(reply_to, call, Action::Release),
             call::Kind::Admin(admin) => {
                 self.check_control()?;

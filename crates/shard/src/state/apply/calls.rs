@@ -346,7 +346,12 @@ impl State {
                 return Ok(record.fail(hold, reason, cause, eras.topic(), latest)?.paused().into());
             }
             Change::Skip(message) => record.skip(group, message, latest)?,
-            Change::Delete { force } => record.delete(force)?,
+            Change::Delete { force, expected_last } => {
+                if record.exists() && expected_last.is_some_and(|it| it != record.position(record.last)) {
+                    return Err(Code::WrongPosition);
+                }
+                record.delete(force)?;
+            }
         }
         Ok(Outcome::Done)
     }
