@@ -439,19 +439,29 @@ async def test_a_purge_reports_its_conversations_and_spares_the_feed(
     assert await turns.read("4096/c") == []
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the broker knows nothing of the feed")
-async def test_a_plain_delete_is_reported(
-    client: runnel.Client, topic: str, turns: Turns, store: Store
+async def test_a_plain_delete_is_refused_while_there_is_a_feed(
+    cluster: Cluster, client: runnel.Client, topic: str, turns: Turns
 ) -> None:
-    await turns.send("c", "?")
-    await client.delete("c", topic=topic, force=True)
-    await until(lambda: is_consumed(client, topic))
-    assert store.of_type("ended") and store.of_type("deleted")
+    await turns.subscribe("billing")
+    await turns.send("ada/c", "?")
+    with pytest.raises(runnel.Refused, match=r"turns\.delete"):
+        await client.delete("ada/c", topic=topic, force=True)
+    assert len(await turns.read("ada/c")) == 1
+    for name in ("x" * 231, "bob/.conversations"):
+        await client.send(name, "{}", topic=topic)
+        await client.delete(name, topic=topic, force=True)
+    await client.lease("absent", topic=topic)
+    assert (
+        await (await start(cluster, "channel", "delete", "absent", "-t", topic, "--end-leases")).wait() == 0
+    )
+    await client.admin.set_topic(f"{topic}.feed", remove_groups=["billing"])
+    await client.delete("ada/c", topic=topic, force=True)
+    assert await turns.read("ada/c") == []
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its turns can't be read")
+@pytest.mark.parametrize("is_skipped", [False, True])
 async def test_the_deletion_of_a_conversation_without_its_start_reports_its_turns(
-    client: runnel.Client, topic: str, turns: Turns, store: Store
+    is_skipped: bool, client: runnel.Client, topic: str, turns: Turns, store: Store
 ) -> None:
     async def is_trimmed() -> bool:
         return not (await client.read("c", topic=topic)).messages
@@ -461,10 +471,16 @@ async def test_the_deletion_of_a_conversation_without_its_start_reports_its_turn
     await hold.commit((await client.follow("c", topic=topic)).messages[-1])
     await client.admin.set_topic(topic, history=0.2, holds_turns=False)
     await until(is_trimmed)
-    await client.send("c", '{"type": "message", "id": "posted", "content": "?"}', topic=topic)
+    await client.admin.set_topic(topic, history=float("inf"), holds_turns=True)
+    posted = await client.send("c", '{"type": "message", "id": "posted", "content": "?"}', topic=topic)
+    if is_skipped:
+        await client.skip("c", posted, topic=topic)
+    with pytest.raises(runnel.Refused, match="lost its start"):
+        await turns.read("c")
     await turns.delete("c")
     await until(lambda: is_consumed(client, topic))
-    assert store.of_type("ended")
+    ends = [(it["id"], it["status"]) for it in store.of_type("ended")]
+    assert ends == [("posted", "failed" if is_skipped else "stopped")] and store.of_type("deleted")
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a report comes before the commit")

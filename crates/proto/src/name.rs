@@ -12,6 +12,8 @@ pub const STREAMS: &str = "streams";
 pub const LEASE_HOLDER: &str = "lease";
 /// In a topic that holds turns, the channel that lists a folder's conversations has this after the folder's name.
 pub const TURNS_INDEX: &str = "/.conversations";
+/// In a topic that holds turns, a longer name is no conversation's. That leaves room for the names of its outputs.
+pub const MAX_CONVERSATION_BYTES: usize = 230;
 /// A message with a header of this name is private: only a token with `consume` on its channel can read it.
 pub const PRIVATE_HEADER: &str = "runnel-private";
 

@@ -15,6 +15,12 @@ impl Cluster {
             && !self.topic(format!("{topic}.output").as_bytes()).is_some_and(|own| own.holds_turns)
     }
 
+    /// The topic that gets the events of this one's turns, if that feed is on.
+    pub fn feed_of(&self, topic: &str) -> Option<&Topic> {
+        self.topic(format!("{topic}.feed").as_bytes())
+            .filter(|feed| !feed.holds_turns && !feed.groups.is_empty())
+    }
+
     /// A topic by its name, where empty means the default.
     #[inline]
     pub fn topic(&self, name: &[u8]) -> Option<&Topic> {

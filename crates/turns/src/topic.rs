@@ -7,7 +7,7 @@ use futures_channel::oneshot;
 use futures_util::future::join;
 use runnel_client_core::{Channel, Failure, Operation, Outcome};
 use runnel_proto::limits::{MAX_MESSAGE_BYTES, MAX_NAME_BYTES};
-use runnel_proto::name::{DEFAULT, TURNS_INDEX};
+use runnel_proto::name::{DEFAULT, MAX_CONVERSATION_BYTES, TURNS_INDEX};
 use runnel_proto::wire::{Cluster, TopicChange};
 use runnel_proto::{Code, NEVER};
 use serde::Deserialize;
@@ -20,8 +20,6 @@ use crate::server::suspects::Suspects;
 use crate::watched::{Watched, lock};
 
 const OUTPUT_IDLE: u64 = 3_600_000;
-/// An output channel's name is the conversation's, a slash and a fencing token, and has to fit in 255 bytes.
-const MAX_CONVERSATION_BYTES: usize = 230;
 
 /// What the tasks of one client have in common. Conversations are keyed by their topic and name.
 #[derive(Default)]

@@ -129,12 +129,7 @@ pub async fn run(command: Command, connection: &Connection) -> Result<()> {
         Command::Purge(args) => purge::purge(client, args, connection).await,
         Command::Close(named) => close(client, named, connection).await,
         Command::Delete { named, force, end_leases } => {
-            let deletion = async {
-                if turns::delete_reporting(client, &named, force).await? {
-                    return Ok(());
-                }
-                delete(client, &named, force, end_leases, connection).await
-            };
+            let deletion = delete(client, &named, force, end_leases, connection);
             turns::delete_with_outputs(client, &named, connection, deletion).await?;
             connection.answer(format!("{} is deleted.", named.channel), json::done())
         }
@@ -151,7 +146,10 @@ async fn delete(
     end_leases: bool,
     connection: &Connection,
 ) -> Result<()> {
-    let deleted = connection.patiently(async || client.delete(named.channel(), force).await).await;
+    let deleted = match turns::delete_reporting(client, named, force).await {
+        Ok(false) => connection.patiently(async || client.delete(named.channel(), force).await).await,
+        reported => reported.map(drop),
+    };
     let was_absent = deleted.as_ref().is_err_and(|failure| failure.code() == Code::NoSuchChannel);
     if !(was_absent || deleted.is_ok() && end_leases) {
         return Ok(deleted?);

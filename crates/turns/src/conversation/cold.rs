@@ -4,9 +4,9 @@ use std::pin::pin;
 use std::time::Duration;
 
 use runnel_client_core::Outcome;
-use runnel_proto::Code;
 use runnel_proto::name::DEFAULT;
 use runnel_proto::wire::ChannelInfo;
+use runnel_proto::{Code, Position};
 
 use super::{Conversation, Want};
 use crate::topic::Topic;
@@ -35,13 +35,10 @@ impl Conversation {
         {
             let info = topic.io.inspect(self.channel()).await?;
             if info.last_cold.is_some() && can_do_without(&info) {
-                *self = Conversation::new(&topic, &name);
                 let committed =
                     info.groups.iter().find(|group| group.name == DEFAULT).and_then(|group| group.committed);
-                (self.transcript, self.generation) =
-                    (Transcript::after(committed.unwrap_or_default()), info.generation);
-                self.catch_up().await?;
-                self.note_standing(&info);
+                *self =
+                    Conversation::loaded_after(&topic, &name, &info, committed.unwrap_or_default()).await?;
                 self.lacks_cold_records = true;
                 return Ok(false);
             }
@@ -51,6 +48,20 @@ impl Conversation {
             None => load.await?,
         };
         Ok(true)
+    }
+
+    /// Reads only the records after a position, so the summary and the first turn's parent may be missing.
+    pub async fn loaded_after(
+        topic: &Topic,
+        name: &str,
+        info: &ChannelInfo,
+        after: Position,
+    ) -> Outcome<Conversation> {
+        let mut conversation = Conversation::new(topic, name);
+        (conversation.transcript, conversation.generation) = (Transcript::after(after), info.generation);
+        conversation.catch_up().await?;
+        conversation.note_standing(info);
+        Ok(conversation)
     }
 
     /// Loads enough to answer the wait of the turn `id`.

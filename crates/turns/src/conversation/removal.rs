@@ -24,6 +24,13 @@ pub(super) async fn delete_channel(topic: &Topic, channel: Channel) -> Outcome<(
 }
 
 async fn delete_conversation(topic: &Topic, name: &str) -> Outcome<()> {
+    if Feed::of(topic).await?.is_none() {
+        if unless(&[Code::BadRequest], delete_channel(topic, topic.channel(name)).await)?.is_some() {
+            return Ok(());
+        }
+        // The broker may know of a feed that this client has yet to hear of.
+        topic.io.cluster(Operation::Describe).await?;
+    }
     match Feed::of(topic).await? {
         Some(feed) => feed.delete(name, true).await.map(drop),
         None => delete_channel(topic, topic.channel(name)).await,

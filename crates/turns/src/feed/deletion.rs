@@ -32,10 +32,14 @@ const RACES: &[Code] =
 const MAX_ROUNDS: u32 = 100;
 const ENDS_AT_ONCE: usize = 1_000;
 
-/// Says whether it has deleted the channel. It leaves that to the caller if there is no feed, or no such conversation.
+/// Says whether it has deleted the channel. It leaves that to the caller if there is no feed, or the name is no conversation's.
 pub async fn delete(topic: &Topic, name: &str, force: bool) -> Outcome<bool> {
     match Feed::of(topic).await? {
-        Some(feed) if check_conversation(name).is_ok() => feed.delete(name, force).await,
+        Some(feed) if check_conversation(name).is_ok() => feed
+            .delete(name, force)
+            .await?
+            .then_some(true)
+            .ok_or(Failure::Refused(Code::NoSuchChannel.into())),
         _ => Ok(false),
     }
 }
@@ -70,7 +74,7 @@ impl Feed {
             let mut last = info.last.ok_or(Failure::Refused(Code::NoSuchChannel.into()))?;
             if held.committed != Some(last) {
                 force.then_some(()).ok_or(Failure::Refused(Code::Unread.into()))?;
-                last = self.end_and_report(name).await?.unwrap_or(last);
+                last = self.end_and_report(name).await?;
             }
             self.report_removal("deleted", name, last).await?;
             // It is refused if the lease has ended while the feed was slow.
@@ -84,11 +88,12 @@ impl Feed {
         with_lease(io, &channel, deletion).await
     }
 
-    /// Gives the last position, or nothing if the conversation cannot be read. Deleting it is the only remedy then.
-    async fn end_and_report(&self, name: &str) -> Outcome<Option<Position>> {
+    /// Gives the last position.
+    async fn end_and_report(&self, name: &str) -> Outcome<Position> {
         let loaded = Conversation::loaded(&self.topic, name, Want::Last(0)).await;
-        let Some(mut conversation) = unless(&[Code::BadRequest, Code::Damaged], loaded)? else {
-            return Ok(None);
+        let mut conversation = match unless(&[Code::BadRequest, Code::Damaged], loaded)? {
+            Some(conversation) => conversation,
+            None => unreported_part(&self.topic, name).await?,
         };
         if conversation.transcript.position.life == 0 {
             return Err(Failure::Refused(Code::NoSuchChannel.into()));
@@ -97,7 +102,25 @@ impl Feed {
             end_some_turns(&mut conversation).await?;
         }
         self.report(&conversation, conversation.committed(), 0).await?;
-        Ok(Some(conversation.transcript.position))
+        Ok(conversation.transcript.position)
+    }
+}
+
+/// Of a conversation that cannot be read whole. A turn is reported before it is committed, so the uncommitted records have all
+/// that is owed, but for the messages that an operator has skipped. If those records are damaged too, it fails.
+async fn unreported_part(topic: &Topic, name: &str) -> Outcome<Conversation> {
+    let info = topic.io.inspect(topic.channel(name)).await?;
+    let last = info.last.ok_or(Failure::Refused(Code::NoSuchChannel.into()))?;
+    let first = info.first.unwrap_or(last.next()).seq;
+    let from = |seq: u64| {
+        Conversation::loaded_after(topic, name, &info, Position::new(last.life, seq.max(first) - 1))
+    };
+    let group = info.groups.iter().find(|group| group.name == DEFAULT);
+    let unread = group.and_then(|group| group.committed).unwrap_or_default().seq + 1;
+    let part = from(unread).await?;
+    match part.transcript.skips.keys().copied().min().filter(|&skipped| skipped < unread) {
+        Some(skipped) => Ok(unless(&[Code::Damaged], from(skipped).await)?.unwrap_or(part)),
+        None => Ok(part),
     }
 }
 

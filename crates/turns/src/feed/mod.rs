@@ -38,7 +38,7 @@ fn name_of(topic: &Topic) -> String {
 
 /// The feed's own topic, if the feed is on.
 pub fn find<'a>(topic: &Topic, cluster: &'a Cluster) -> Option<&'a wire::Topic> {
-    cluster.topic(name_of(topic).as_bytes()).filter(|feed| !feed.holds_turns && !feed.groups.is_empty())
+    cluster.feed_of(&topic.name)
 }
 
 /// Refuses the settings under which a sink that stalls would hold up turns, or be parked.

@@ -23,6 +23,7 @@ use super::audited;
 use super::binder::Binder;
 use super::bindings::Binding;
 use super::deferred::DeferredCall;
+use super::deletes::check_delete;
 use super::intake::{Leave, check_intake, take_share};
 use super::rights::{check_rights, check_room, check_room_to_wait};
 use super::stored_commits::check_commit;
@@ -105,8 +106,8 @@ impl Leading<'_> {
     fn defer_doubtful_refusal(&mut self, reply_to: ReplyTo, call: &Call, error: Error) -> Result<(), Error> {
         let rests_on_topics = match error.code() {
             Code::UnknownTopic | Code::UnknownGroup | Code::MessageTooLarge => true,
-            // An append's ttl is checked against its topic's idle.
-            Code::BadRequest => matches!(call.kind, Some(call::Kind::Append(_))),
+            // An append's ttl is checked against its topic's idle, and a delete against its feed.
+            Code::BadRequest => matches!(call.kind, Some(call::Kind::Append(_) | call::Kind::Delete(_))),
             _ => false,
         };
         if !rests_on_topics || self.cx.has_lease() {
@@ -221,6 +222,7 @@ impl Leading<'_> {
             }
             call::Kind::Skip(message) => Change::Skip(*message),
             call::Kind::Delete(delete) => {
+                check_delete(&self.cx.view.cluster, call, delete)?;
                 Change::Delete { force: delete.force, expected_last: delete.expected_last }
             }
             call::Kind::Release(_) => return self.log(reply_to, call, Action::Release),

@@ -8,6 +8,7 @@ pub(super) mod budget;
 pub(super) mod calls;
 pub(super) mod connections;
 pub(super) mod deferred;
+mod deletes;
 pub(super) mod forecasts;
 pub(super) mod intake;
 pub(super) mod latecomers;
