@@ -4,6 +4,7 @@
 //! HTTP the node that took the request. A [`Record`] has no place for a body, a header or an access token.
 
 use std::net::IpAddr;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 
 use runnel_proto::Error;
@@ -12,7 +13,8 @@ use runnel_proto::wire::{Hello, TopicChange, admin, request};
 use serde_json::{Map, Value, json};
 
 /// The names of the clients by which a node's HTTP server reaches the cluster. That server reports its callers itself.
-/// Any holder of a node's certificate can take these names, so their changes and backups are reported all the same.
+/// Any holder of a node's certificate can take these names, so their changes and backups are reported all the same,
+/// and so is the fact that a connection reads under such a name.
 const GATEWAYS: [&str; 3] = ["http", "console", "metrics"];
 /// How many relays of a connection, or groups of a topic's change, a record names.
 const MAX_LISTED: usize = 16;
@@ -71,7 +73,9 @@ pub struct Trail {
 
 struct Greeting {
     relayed_for: Vec<IpAddr>,
-    is_gateway: bool,
+    /// Its name, if it is among [`GATEWAYS`].
+    gateway: Option<&'static str>,
+    has_read_as_gateway: AtomicBool,
 }
 
 impl Trail {
@@ -88,26 +92,32 @@ impl Trail {
         // The relays write at the end, so a client's own claims cannot displace theirs.
         let last = &hello.relayed_for[hello.relayed_for.len().saturating_sub(MAX_LISTED)..];
         let relayed_for = last.iter().filter_map(|address| address.parse().ok()).collect();
-        let is_gateway = !has_token && GATEWAYS.contains(&hello.name.as_str());
-        _ = self.greeting.set(Greeting { relayed_for, is_gateway });
+        let gateway = GATEWAYS.into_iter().find(|&name| !has_token && name == hello.name);
+        _ = self.greeting.set(Greeting { relayed_for, gateway, has_read_as_gateway: false.into() });
     }
 
-    fn is_gateway(&self) -> bool {
-        self.greeting.get().is_some_and(|it| it.is_gateway)
-    }
-
-    pub fn report(&self, grants: Option<&Grants>, act: Act, refusal: Option<&Error>) {
-        if !self.is_gateway() || act.purpose == Purpose::Change || act.call == "backup" {
-            self.auditor.record(&Record {
-                subject: grants.map(|grants| grants.subject.as_str()),
-                is_node: self.is_node,
-                address: self.address,
-                relayed_for: self.greeting.get().map_or(&[], |it| &it.relayed_for),
-                via: "native",
-                act,
-                refusal,
-            });
+    pub fn report(&self, grants: Option<&Grants>, mut act: Act, refusal: Option<&Error>) {
+        if let Some(Greeting { gateway: Some(name), has_read_as_gateway, .. }) = self.greeting.get()
+            && act.purpose != Purpose::Change
+            && act.call != "backup"
+        {
+            // The load keeps the workers from writing to one cache line at each read.
+            if has_read_as_gateway.load(Ordering::Relaxed)
+                || has_read_as_gateway.swap(true, Ordering::Relaxed)
+            {
+                return;
+            }
+            act = Act { detail: json!({ "name": name }), ..Act::new("gateway", Purpose::Read) };
         }
+        self.auditor.record(&Record {
+            subject: grants.map(|grants| grants.subject.as_str()),
+            is_node: self.is_node,
+            address: self.address,
+            relayed_for: self.greeting.get().map_or(&[], |it| &it.relayed_for),
+            via: "native",
+            act,
+            refusal,
+        });
     }
 }
 

@@ -2,6 +2,8 @@
 //!
 //! Whoever reports a call only adds a line to a bounded [queue](queue), and one thread writes. So a sink that blocks or
 //! fails delays no call. What finds no room is counted, and the count is written as a line of its own.
+//!
+//! A kill takes the queue with it. Lines are written in order, so a run whose `ended` line is there has lost none uncounted.
 
 mod line;
 mod queue;
@@ -9,7 +11,7 @@ mod sink;
 
 use std::path::Path;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 use std::{fmt, io};
 
 use parking_lot::{Condvar, Mutex};
@@ -32,6 +34,8 @@ const LAST_PATIENCE: Duration = Duration::from_secs(2);
 
 /// A node's audit log.
 pub struct AuditLog {
+    /// Tells this process's first and last line from those of another that writes to the same place.
+    run: String,
     queue: Mutex<Queue>,
     has_lines: Condvar,
     is_written: Condvar,
@@ -41,8 +45,10 @@ impl AuditLog {
     /// Starts writing to `file`, or else to standard output. Every line names the node as `node`.
     pub fn start(file: Option<&Path>, node: &str) -> io::Result<Arc<AuditLog>> {
         let sink = Sink::open(file)?;
+        let run = humantime::format_rfc3339_nanos(SystemTime::now()).to_string();
         let queue = Mutex::new(Queue::new(node));
-        let log = Arc::new(AuditLog { queue, has_lines: Condvar::new(), is_written: Condvar::new() });
+        queue.lock().mark("began", &run);
+        let log = Arc::new(AuditLog { run, queue, has_lines: Condvar::new(), is_written: Condvar::new() });
         let own = log.clone();
         std::thread::Builder::new().name("audit".into()).spawn(move || own.write_lines(sink))?;
         Ok(log)
@@ -71,6 +77,7 @@ impl AuditLog {
     pub fn finish(&self) {
         let mut queue = self.queue.lock();
         queue.end_period(false);
+        queue.mark("ended", &self.run);
         self.has_lines.notify_one();
         self.is_written.wait_while_for(&mut queue, |queue| queue.counts().waiting > 0, LAST_PATIENCE);
         let AuditCounts { waiting, dropped, .. } = queue.counts();

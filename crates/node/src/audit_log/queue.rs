@@ -39,7 +39,7 @@ enum Caller {
 
 pub struct Line {
     pub text: String,
-    /// Whose room it takes. The lines that give counts take none, since only the end of a period adds them.
+    /// Whose room it takes. The lines that give counts or mark a run take none, since no caller adds them.
     owner: Option<(Kind, Caller)>,
 }
 
@@ -119,6 +119,11 @@ impl Queue {
         }
         self.push(&described, Some(owner));
         true
+    }
+
+    /// Adds the first or the last line of a run.
+    pub fn mark(&mut self, edge: &'static str, run: &str) {
+        self.push(&line::members([(edge, run.into())]), None);
     }
 
     fn spend_refusal(&mut self, caller: &Caller) -> bool {

@@ -307,6 +307,36 @@ async fn no_name_hides_a_change() {
     assert!(calls_under_the_console_s_name().await.contains(&json!("delete")));
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn a_connection_that_reads_under_a_gateway_s_name_has_one_line() {
+    let guarded = Guarded::start(1, &[]);
+    let client = guarded.cluster.builder().name("console").build().unwrap();
+    for name in ["ada", "bob"] {
+        client.inspect(name).await.unwrap();
+    }
+    client.create_topic(topic("last")).await.unwrap();
+    only_line(&guarded, json!({ "target": { "topic": "last" } })).await;
+    let line = only_line(&guarded, json!({ "call": "gateway", "detail": { "name": "console" } })).await;
+    assert!(line["node_certificate"] == true && line["address"].is_string(), "{line}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn only_a_run_that_has_written_all_its_lines_has_an_end() {
+    let mut guarded = Guarded::start(1, &[]);
+    let runs = |guarded: &Guarded, edge: &str| {
+        Vec::from_iter(parse(&output(guarded)).iter().filter_map(|line| line.get(edge).cloned()))
+    };
+    until("the first line", async || runs(&guarded, "began").len() == 1).await;
+    guarded.cluster.kill(NodeId(1)).unwrap();
+    guarded.cluster.start_node(NodeId(1)).unwrap();
+    guarded.cluster.client().await.inspect("ada").await.unwrap();
+    guarded.cluster.stop(NodeId(1), PATIENCE).unwrap();
+    let [killed, stopped] = &runs(&guarded, "began")[..] else { panic!("{}", output(&guarded)) };
+    assert_ne!(killed, stopped);
+    assert_eq!(runs(&guarded, "ended"), std::slice::from_ref(stopped));
+    assert_eq!(parse(&output(&guarded)).last().unwrap()["ended"], *stopped);
+}
+
 /// This bug is open, and is among the known issues.
 #[tokio::test(flavor = "multi_thread")]
 #[should_panic(expected = "the read has no line")]
