@@ -61,6 +61,7 @@ const COUNTERS: &[(&str, &str)] = &[
     ("relayed_bytes", "Bytes relayed, in both directions."),
     ("elections", "Elections won, other than by a handover."),
     ("handovers", "Leaderships offered to another replica."),
+    ("rebalances", "Times that leaders were placed anew for an uneven load."),
     ("transfers", "Shards received whole."),
     ("damaged_replicas", "Replicas or whole folders that were found damaged."),
     ("damaged_segments", "Files of messages in which damage was found."),

@@ -336,7 +336,7 @@ class Client:
             self.on_cluster(event)
         elif kind == "newest":
             link.send({"cluster": {}})
-        elif kind in ("pong", "slow_down") or not (session := self.sessions.get(event.get("shard", 0))):
+        elif kind in ("pong", "slow_down", "unheard") or not (session := self.sessions.get(event.get("shard", 0))):
             pass
         elif kind == "placed":
             self.place(session, event["nodes"] + session.nodes)
