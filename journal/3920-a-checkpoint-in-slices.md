@@ -35,4 +35,4 @@ Telling the shards that a checkpoint is durable is still one step, which took 1.
 Three drawn seeds in four copy one or three records in a slice, and setups with small disks two. The audit compares replicas' checkpoints at equal indexes, as before.
 
 Seeds with lasting faults keep the production slice, like their other limits. I first gave them small ones too. That changed the course of seed 22362110, which then met the known issue of
-[1500](1500-the-check-of-workers-and-erasure.md) again: an emptied witness waits for a shard whose drained voter has stopped. That bug is still there.
+[1500](1500-the-check-of-workers-and-erasure.md) again: an emptied witness waits for a shard whose drained voter has stopped. That bug is still there. ([3985](3985-the-check-of-slices-and-streams.md) found it to be the judge's, and gave those seeds small slices again.)

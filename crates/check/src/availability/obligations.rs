@@ -108,12 +108,16 @@ impl Obligations {
     }
 }
 
-/// Whether a node may be waiting on an empty disk, because one of its shards has no majority without it.
+/// Whether a node may be waiting on an empty disk, because one of its shards has no majority without it. One that
+/// is moving may need a majority of its old nodes as well as of its new ones.
 fn may_await_leader(conditions: &Conditions, cluster: &Cluster, node: NodeId) -> bool {
+    let lacks_pair = |mut voters: Vec<NodeId>| {
+        voters.retain(|&other| other != node && conditions.machine(other).writes());
+        !pairs(&voters).any(|[one, other]| reach(conditions, one, other))
+    };
     let lacks_majority = |shard: &Shard| {
-        let others: Vec<NodeId> =
-            shard.node_ids().filter(|&other| other != node && conditions.machine(other).writes()).collect();
-        !pairs(&others).any(|[one, other]| reach(conditions, one, other))
+        lacks_pair(shard.node_ids().collect())
+            || lacks_pair(shard.all_node_ids().filter(|it| !shard.joining.contains(&it.0)).collect())
     };
     conditions.machine(node).is_disk_emptied
         && cluster.shards_on(node).filter(|it| it.id != 0).any(lacks_majority)

@@ -69,3 +69,30 @@ fn a_client_reaches_a_node_through_a_second_relay_only_if_that_shares_a_shard_wi
     cluster.shards.iter_mut().for_each(|shard| shard.nodes.retain(|&node| node != B.0));
     assert_eq!(conditions.reachable(&cluster), [A, B].into());
 }
+
+/// Whether the judge demands service of a shard on B, C and D, while C is emptied and another of its shards moves from A to D.
+fn demands_service_beside_an_emptied_witness(is_moving: bool, is_leaving_node_up: bool) -> bool {
+    let mut cluster = World::ready(Setup { shards: 2, ..Setup::plain(4, 0) }).cluster().clone();
+    cluster.shards.iter_mut().for_each(|shard| shard.nodes = vec![B.0, C.0, D.0]);
+    if is_moving {
+        (cluster.shards[2].joining, cluster.shards[2].leaving) = (vec![D.0], vec![A.0]);
+    }
+    let mut conditions = whole();
+    conditions.machines.insert(D, conditions.machine(A));
+    let mut judge = Judge::new(conditions.clone(), &cluster, Duration::ZERO);
+    let sound = conditions.machine(A);
+    conditions.machines.insert(A, Machine { runs: is_leaving_node_up, ..sound });
+    conditions.machines.insert(C, Machine { is_disk_bad: true, is_disk_emptied: true, starts: 1, ..sound });
+    (1..30).any(|second| {
+        judge.observe(conditions.clone(), &cluster, seconds(second));
+        judge.judge_service(SHARD.0, Duration::ZERO).is_err()
+    })
+}
+
+/// Journal 3762 proves that the wait is needed, and 3985 has the seed in which the judge objected to it.
+#[test]
+fn an_emptied_witness_excuses_a_shard_only_while_a_move_s_old_nodes_have_no_majority() {
+    assert!(!demands_service_beside_an_emptied_witness(true, false));
+    assert!(demands_service_beside_an_emptied_witness(true, true));
+    assert!(demands_service_beside_an_emptied_witness(false, false));
+}
