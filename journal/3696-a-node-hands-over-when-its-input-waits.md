@@ -50,3 +50,26 @@ rarer as the backlog grew. In a run with three nodes of two cores, five of ten s
 
 The gap spares the successors a burst of attaches, which is the smaller harm once a backlog grows. So a reluctant node whose input waits for a tick or more now hands all its shards over at once.
 In that same small run, all ten left within 130 ms of the verdict, and the longest wait fell from 2,441 ms to 494.
+
+## In an overload it thrashed
+
+Three alternating runs of `tokens` at 2M a second had a disturbed host in their middle: the generator lagged by 82 to 313 ms, though only 0.2 to 1.1 cores showed as stolen.
+`34fe1255` collapsed in one run, with 19.6M failed sends and 15 elections. This rule's build collapsed in two, with 15.8M and 30.9M failed sends, and **78 and 122 elections**.
+
+I kept no logs, so the cause is inferred. An overloaded cluster slows its senders unevenly, and its workers wait for each other's cores. The node that falls behind first then meets either half of the rule, and gives everything to peers that are as full.
+So "hardly runs" is now a third of the time, and fewer sends count only beside peers that use at most 60% of their CPU.
+
+| Three alternating runs, offering 3.4M a second for 30 s | Before | After |
+|---|---|---|
+| Handovers | 0, 0, 41 | 0, 0, 0 |
+| Delivered a second | 2.06, 1.88, 1.92M | 1.99, 1.88, 2.04M |
+| Cores that the host took | 0.18, 0.45, 0.43 | 0.09, 0.36, 0.09 |
+
+One run in three is weak evidence, and the generator itself lagged by seconds at that rate. The price is that a node which loses half of its time keeps its shards for as long as it keeps up.
+
+## Counting sends was a guess, and is gone
+
+The independent check then gave one channel 40,000 watchers. Its leader ran all the time and took few sends, so it passed for slow and handed over all its shards. So did the next: 8 to 13 leaders moved in 16 s, and none at `6ce9ddb5`.
+Counting follows too would have been the third special case, with reads and heavy frames to come. Nothing cheap tells a slow processor from dear work.
+
+So only the first half of the rule stays: **input waits, and no worker runs for a third of the time.** The fields for sends and spare CPU went again. A slower processor and unreported steal are not detected.

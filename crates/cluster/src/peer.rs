@@ -562,9 +562,6 @@ pub struct Health {
     /// How late its ticks have lately been, or how long its clients have waited to be read, on average.
     #[prost(uint32, tag = "173")]
     pub input_wait_micros: u32,
-    /// How many sends a second it has lately taken as a leader.
-    #[prost(uint32, tag = "174")]
-    pub sends_per_second: u32,
 }
 
 /// Why a node that could lead prefers not to. A leader makes way for a voter whose reason comes earlier in this list.

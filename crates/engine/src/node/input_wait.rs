@@ -1,8 +1,8 @@
 //! For how long a node's input waits, by the wall clock, and whether another node would do better.
 //!
 //! Whatever holds a node up makes its ticks late, or keeps its clients waiting to be read: a freeze, a container's quota,
-//! other programs, a busy host, a slow processor, or simply too much load. Only the last would follow its shards to the
-//! next leader. So a wait counts against the node if its threads hardly run, or if they run and get less done than its peers'.
+//! other programs, a busy host, or simply too much load. Only the last would follow its shards to the next leader.
+//! So a wait counts against the node only if its workers hardly run.
 
 use std::time::Duration;
 
@@ -19,10 +19,8 @@ const MOST_WEIGHT: f64 = 0.25;
 const LONGEST_WAIT: Duration = Duration::from_millis(50);
 /// A node is slow only if it waits so many times as long as most of its peers.
 const OUTLIER_FACTOR: u32 = 3;
-/// A worker that runs for this share of the time may be short of nothing but time.
-const RUNS_FREELY: f64 = 0.5;
-/// Such a node is slow all the same if it takes less than this share of the sends that its peers take.
-const FEWER_SENDS: f64 = 0.8;
+/// A node whose input waits although no worker runs for this share of the time is held up by something else than load.
+const HARDLY_RUNS: f64 = 1.0 / 3.0;
 
 /// How long a wait must be, and for how long, to be worth a handover.
 struct Limit {
@@ -56,10 +54,6 @@ pub struct InputWait {
     slow_since: Option<Instant>,
 }
 
-fn is_busy(sends_per_second: f64) -> bool {
-    sends_per_second * TICK.as_secs_f64() >= BUSY_SENDS as f64
-}
-
 impl InputWait {
     /// Call at the end of each turn.
     pub fn expect_tick(&mut self, at: Instant) {
@@ -85,21 +79,19 @@ impl InputWait {
 
     pub fn publish(&self, health: &mut Health) {
         health.input_wait_micros = self.mean().as_micros() as u32;
-        health.sends_per_second = self.sends_per_second as u32;
     }
 
     /// Whether the node has been slower than `peers` for long enough to hand its shards over. One that `has_handed_over` is
     /// quiet only for that reason, and is judged as it would be with its shards.
     pub fn is_slow(&mut self, peers: &[Health], has_handed_over: bool, now: Instant) -> bool {
-        let limit = if has_handed_over || is_busy(self.sends_per_second) { WHILE_BUSY } else { WHILE_QUIET };
-        let would_do_better = |peer: &&Health| {
-            let sends = f64::from(peer.sends_per_second);
+        let is_busy = self.sends_per_second * TICK.as_secs_f64() >= BUSY_SENDS as f64;
+        let limit = if has_handed_over || is_busy { WHILE_BUSY } else { WHILE_QUIET };
+        let waits_less = |peer: &&Health| {
             OUTLIER_FACTOR * Duration::from_micros(peer.input_wait_micros.into()) <= self.mean()
-                && (self.run_share < RUNS_FREELY
-                    || is_busy(sends) && self.sends_per_second < FEWER_SENDS * sends)
         };
-        let is_slower =
-            self.mean() >= limit.wait && 2 * peers.iter().filter(would_do_better).count() > peers.len();
+        let is_slower = self.mean() >= limit.wait
+            && self.run_share < HARDLY_RUNS
+            && 2 * peers.iter().filter(waits_less).count() > peers.len();
         self.slow_since = is_slower.then(|| self.slow_since.unwrap_or(now));
         self.slow_since.is_some_and(|since| now >= since + limit.lasting)
     }
@@ -112,10 +104,9 @@ mod tests {
     /// A node's state in each tick: the millis that its clients wait, its run share, and its sends a second.
     type State = (u64, f64, u64);
 
-    /// The millis after which the node is first found slow beside two peers with this wait and rate, within 10 s.
-    fn verdict_after(peers: (u32, u32), state: impl Fn(u128) -> State) -> Option<u128> {
-        let peer =
-            Health { input_wait_micros: 1_000 * peers.0, sends_per_second: peers.1, ..Health::default() };
+    /// The millis after which the node is first found slow beside two peers with this wait, within 10 s.
+    fn verdict_after(peers_millis: u32, state: impl Fn(u128) -> State) -> Option<u128> {
+        let peer = Health { input_wait_micros: 1_000 * peers_millis, ..Health::default() };
         let (mut input, mut sends) = (InputWait::default(), 0);
         (1..400).map(|tick| TICK * tick).find_map(|elapsed| {
             let (now, (millis, run_share, rate)) = (Instant::ZERO + elapsed, state(elapsed.as_millis()));
@@ -129,24 +120,20 @@ mod tests {
 
     #[test]
     fn a_busy_node_that_hardly_runs_is_slow_within_a_second_and_a_quiet_one_later() {
-        assert!(verdict_after((1, 50_000), |_| (16, 0.2, 50_000)).is_some_and(|millis| millis < 1_000));
-        assert_eq!(verdict_after((1, 40), |_| (16, 0.0, 40)), None);
-        assert!(verdict_after((1, 40), |_| (60, 0.0, 40)).is_some_and(|millis| millis > 4_000));
+        assert!(verdict_after(1, |_| (16, 0.2, 50_000)).is_some_and(|millis| millis < 1_000));
+        assert_eq!(verdict_after(1, |_| (16, 0.0, 40)), None);
+        assert!(verdict_after(1, |_| (60, 0.0, 40)).is_some_and(|millis| millis > 4_000));
     }
 
     #[test]
-    fn a_node_that_runs_all_the_time_is_slow_only_if_it_does_less_than_its_peers() {
-        let verdict_at = |rate| {
-            verdict_after((1, 50_000), move |millis| (if millis < 2_000 { 1 } else { 300 }, 1.0, rate))
-                .is_some()
-        };
-        assert_eq!([30_000, 50_000, 120_000].map(verdict_at), [true, false, false]);
+    fn a_node_that_runs_keeps_its_shards_however_long_its_clients_wait() {
+        assert_eq!([0.4, 1.0].map(|share| verdict_after(1, move |_| (300, share, 20_000))), [None; 2]);
     }
 
     #[test]
     fn neither_a_hiccup_nor_a_wait_that_the_peers_share_makes_a_node_slow() {
         let hiccups = |millis| (if millis % 2_000 < 100 { 900 } else { 1 }, 0.2, 50_000);
-        assert_eq!(verdict_after((1, 50_000), hiccups), None);
-        assert_eq!(verdict_after((20, 50_000), |_| (5_000, 0.2, 50_000)), None);
+        assert_eq!(verdict_after(1, hiccups), None);
+        assert_eq!(verdict_after(20, |_| (5_000, 0.2, 50_000)), None);
     }
 }

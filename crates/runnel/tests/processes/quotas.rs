@@ -298,13 +298,10 @@ async fn repeat_while_the_record_is_being_loaded(
     back_up(archive.path(), &guarded.cluster.folders()).await.ok();
     guarded.cluster.restore(archive.path(), "").await;
     guarded.cluster.start_all();
-    // A call that waits for a leader's first entry can have its record by the time that it is judged.
     guarded.cluster.until_whole();
-    let operator = guarded.cluster.client().await;
-    for shard in shards(&operator).await {
-        let name = names_in(&operator, shard, "streams", "near").next().unwrap();
-        operator.send(("streams", name.as_str()), "0").await.unwrap();
-    }
+    guarded.cluster.kill_all();
+    guarded.cluster.start_all();
+    guarded.cluster.until_whole();
 
     let alice = guarded.client(&browser(&guarded, "alice", quota)).await;
     for call in appends.map(|append| alice.append(("streams", "log"), append)) {
