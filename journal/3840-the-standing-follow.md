@@ -24,7 +24,7 @@ The invariant of the second: *after each answer, both ends turn the call into th
 Three things did not follow from the invariant:
 
 - **Redaction** was decided once for each call. A topic can come to hold turns during 30 s of pushes, so it is decided again for each. Rights need no such check, since a renewal never narrows them.
-- **The deadline.** A busy tail used to have 30 s and its timeout from its last message. Counted from the call, an outage near the end of a wait would have left it only the timeout. `prolong_tail` moves the deadline.
+- **The deadline.** A busy tail used to have 30 s and its timeout from its last message. Counted from the call, an outage near the end of a wait would have left it only the timeout. [Journal 3975](3975-a-tail-whose-reader-is-away.md) has the remedy.
 - **Cancelling.** A dropped follow used to cost one answer, and would now cost a window. `Credit.ends_follow` ends it. It rides on `Credit` because workers already route that, and earlier nodes ignore it.
 
 The HTTP feed lost its task. The reader at the feed's head polls the tail, and the tail's waker wakes all of the feed's readers.
@@ -60,7 +60,7 @@ Adding 32,000,000,000,000 to a seed makes clients tail what they send to. It is 
 Beyond the test's seeds, 1,400 from fifteen families and crossings passed, with 425,000 pushes and 594,000 pages in their histories.
 
 Seed 32000022000001 fails the judge, though not in a tail. All round trips take 796 ms from 63.7 s on, and node 1's clock steps 3,924 ms ahead at 66.4 s. A `read` since 72.974 s then gives a message that was
-acknowledged at 69.346 s. The judge allows the round trip, and the read begins early by about the one wrong clock's error. That is beyond the assumption of round trips under 600 ms, so the seed runs with that allowance.
+acknowledged at 69.346 s. The judge allows the round trip, and the read begins early by about the one wrong clock's error. The guarantees allow only the round trip, so that is a known issue.
 I did not find out whether the stamp was late or the read's start was widened.
 
 Two tests of generations had replaced `client.follow` to falsify a tail's first answer. A tail no longer calls that, so they now get the answer from a scripted node.

@@ -355,3 +355,4 @@ When you add an entry, add one line for it to the list where it belongs.
 - [3980](3980-a-delete-names-its-end.md) A delete names the end that the feed was told of, and a topic with a feed refuses any other.
 - [3981](3981-the-audit-log-marks-its-gaps.md) The audit log marks a kill and a reader under a gateway's name, and why it can neither count nor name what they hide.
 - [3985](3985-the-check-of-slices-and-streams.md) A check of slices, streams and the ring found no fault, and mended the judge of an emptied witness beside a move.
+- [3975](3975-a-tail-whose-reader-is-away.md) A tail runs out of time only while its reader waits, and no rest holds up a repair.

@@ -263,9 +263,6 @@ impl Machine {
             let for_caller = Call::new(detach.wire.clone(), detach.caller.take());
             return self.fail(&for_caller, Failure::Unknown(Code::Deadline.into()));
         }
-        if self.prolong_tail(now, shard, number) {
-            return;
-        }
         let Some(call) = self.split_off_first_caller(shard, number).or_else(|| self.withdraw(shard, number))
         else {
             return;

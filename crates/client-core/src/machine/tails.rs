@@ -6,6 +6,9 @@
 //!
 //! The next call is made only when the application has taken all pages. A tail thus keeps at most its window and one
 //! more message, and one that the application has forgotten soon costs the cluster nothing.
+//!
+//! A call stays open while the application is busy with what was pushed. Its deadline then says nothing of how long the
+//! application has waited, so a tail runs out of time only in a call that has had no answer.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -14,7 +17,7 @@ use bytes::Bytes;
 use runnel_proto::limits::{MAX_PAGE_ITEMS, MAX_WAIT, PAGE_BYTES};
 use runnel_proto::wire::call::Kind;
 use runnel_proto::wire::{Follow, Followed};
-use runnel_proto::{Error, ShardId};
+use runnel_proto::{Code, Error, ShardId};
 
 use super::Machine;
 use crate::agenda::{CallId, CallNumber, Ending, Output, TailId};
@@ -56,7 +59,7 @@ pub(super) struct Tail {
     next: Follow,
     timeout: Duration,
     state: State,
-    /// When its call was last answered, if that goes on.
+    /// When its call was last answered, unless that was its last answer.
     pushed_at: Option<Instant>,
     pages: VecDeque<Box<Followed>>,
     /// The cost of the last of the pages.
@@ -106,7 +109,8 @@ impl Machine {
     /// Begins a tail, whose id is from the series of calls.
     ///
     /// Its first call is `first`. The later ones go on from there, and wait for as long, or for 30 s if it does not wait.
-    /// The tail fails if the cluster says nothing for such a wait and the `timeout`. A `window` of 0 means 1 MiB.
+    /// The tail fails if the cluster says nothing for such a wait and the `timeout`, or at most twice the `timeout`.
+    /// A `window` of 0 means 1 MiB.
     pub fn open_tail(&mut self, now: Instant, timeout: Duration, channel: Channel, first: Follow) -> TailId {
         let id = TailId(self.new_call_id().0);
         let window = if first.window == 0 { PAGE_BYTES as u32 } else { first.window };
@@ -142,7 +146,7 @@ impl Machine {
         if !matches!(tail.state, State::Idle) || !tail.pages.is_empty() {
             return false;
         }
-        (tail.state, tail.pushed_at) = (State::Asking(None), None);
+        tail.state = State::Asking(None);
         match tail_call(now, id, tail).and_then(|call| self.admit(call)) {
             Ok(call) => self.route(now, call),
             Err(error) => self.end_tail_call(id, Ending::Done(Err(Failure::Refused(error)))),
@@ -188,23 +192,6 @@ impl Machine {
         tail.add(page);
     }
 
-    /// Counts the wait and the timeout of a tail's call from its latest answer. Says whether that has left it time.
-    pub(super) fn prolong_tail(&mut self, now: Instant, shard: ShardId, number: CallNumber) -> bool {
-        let Some(call) = self.sessions.get_mut(&shard).and_then(|session| session.get_mut(number)) else {
-            return false;
-        };
-        let Some(tail) = call.tail().and_then(|id| self.tails.get_mut(&id)) else { return false };
-        let waits_until = tail.pushed_at.take().map(|at| at + Duration::from_millis(tail.next.wait.into()));
-        let Some(deadline) = waits_until.map(|end| end + tail.timeout).filter(|&it| now < it) else {
-            return false;
-        };
-        call.cancel_timer(&mut self.agenda);
-        call.caller = call.caller.map(|caller| Caller { deadline, ..caller });
-        call.waits_until = waits_until;
-        call.set_timer(&mut self.agenda);
-        true
-    }
-
     pub(super) fn end_tail_call(&mut self, id: TailId, ending: Ending) {
         let Some(tail) = self.tails.get_mut(&id) else { return };
         if tail.pages.is_empty() {
@@ -214,7 +201,14 @@ impl Machine {
             Ending::Done(Ok(Reply::Followed(page))) => {
                 let state = if page.is_finished() { State::Finished } else { State::Idle };
                 tail.add(page);
+                tail.pushed_at = None;
                 state
+            }
+            Ending::Done(Err(failure))
+                if tail.pushed_at.is_some()
+                    && matches!(failure.code(), Code::Unavailable | Code::Deadline) =>
+            {
+                State::Idle
             }
             Ending::Done(Err(failure)) => State::Failed(failure),
             _ => State::Failed(Failure::unfitting_answer()),
@@ -230,12 +224,16 @@ impl Machine {
     }
 }
 
-fn tail_call(now: Instant, id: TailId, tail: &Tail) -> Result<Box<Call>, Error> {
-    let mut wire = Operation::Follow(tail.channel.clone(), tail.next).into_call(0)?;
+fn tail_call(now: Instant, id: TailId, tail: &mut Tail) -> Result<Box<Call>, Error> {
+    // After a call that ran out of time, the wait counts from its latest answer.
+    let waited = tail.pushed_at.take().map_or(Duration::ZERO, |at| now.saturating_duration_since(at));
+    let wait = Duration::from_millis(tail.next.wait.into()).saturating_sub(waited);
+    let follow = Follow { wait: wait.as_millis() as u32, ..tail.next };
+    let mut wire = Operation::Follow(tail.channel.clone(), follow).into_call(0)?;
     if let Some(Kind::Follow(follow)) = &mut wire.kind {
         follow.window = tail.next.window;
     }
-    let waits_until = now + Duration::from_millis(tail.next.wait.into());
+    let waits_until = now + wait;
     let mut call = Call::new(wire, Some(Caller { id: CallId(id.0), deadline: waits_until + tail.timeout }));
     (call.is_for_tail, call.waits_until) = (true, Some(waits_until));
     Ok(call)

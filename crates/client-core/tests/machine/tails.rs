@@ -102,7 +102,24 @@ fn a_tail_outlasts_its_wait_and_its_timeout_from_its_latest_message() {
     stage.wait(19_000);
     stage.answer(1, 1, page(1, true));
     assert_eq!(take(&mut stage, tail), "1 to 1");
-    stage.wait(20_000 + DEADLINE_MS - 1);
+    stage.wait(1_000 + DEADLINE_MS);
+    // As any driver does for an application that waits.
+    assert!(stage.machine.continue_tail(stage.now, tail));
+    stage.wait(19_000 - 1);
+    assert_eq!(take(&mut stage, tail), "Waiting");
+    stage.wait(1);
+    assert_eq!(take(&mut stage, tail), "UNAVAILABLE");
+}
+
+#[test]
+fn a_reader_that_was_away_past_the_deadline_has_its_whole_timeout() {
+    let (mut stage, tail) = tailing();
+    stage.answer(1, 1, page(1, true));
+    assert_eq!(take(&mut stage, tail), "1 to 1");
+    stage.wait(600_000);
+    assert_eq!(take(&mut stage, tail), "Idle");
+    assert!(stage.machine.continue_tail(stage.now, tail));
+    stage.wait(DEADLINE_MS - 1);
     assert_eq!(take(&mut stage, tail), "Waiting");
     stage.wait(1);
     assert_eq!(take(&mut stage, tail), "UNAVAILABLE");
