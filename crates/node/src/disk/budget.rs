@@ -33,7 +33,9 @@ pub struct Background {
     rested: Total,
     is_checkpoint_awaited: AtomicBool,
     /// Checkpoints and repairs that are queued for the thread which also imports.
-    pub(super) writes_behind_imports: AtomicUsize,
+    writes_behind_imports: AtomicUsize,
+    /// Those that are queued or under way. A holder may be waiting for the message.
+    repairs: AtomicUsize,
     is_stopping: AtomicBool,
 }
 
@@ -114,6 +116,7 @@ impl Background {
             rested: Total::default(),
             is_checkpoint_awaited: AtomicBool::default(),
             writes_behind_imports: AtomicUsize::default(),
+            repairs: AtomicUsize::default(),
             is_stopping: AtomicBool::default(),
         }
     }
@@ -141,6 +144,24 @@ impl Background {
     /// For how long threads have rested since the start, all together.
     pub fn rested(&self) -> Duration {
         Duration::from_nanos(self.rested.0.load(Relaxed))
+    }
+
+    /// Call when a job is queued for the thread that writes. A repair has no task.
+    pub(super) fn queue_write(&self, task: Option<Task>) {
+        self.writes_behind_imports.fetch_add(usize::from(task != Some(Task::Import)), Relaxed);
+        self.repairs.fetch_add(usize::from(task.is_none()), Relaxed);
+    }
+
+    /// Does such a job.
+    pub(super) fn write(self: &Arc<Self>, task: Option<Task>, work: impl FnOnce()) {
+        self.writes_behind_imports.fetch_sub(usize::from(task != Some(Task::Import)), Relaxed);
+        match task {
+            Some(task) => self.run(task, work),
+            None => {
+                work();
+                self.repairs.fetch_sub(1, Relaxed);
+            }
+        }
     }
 
     /// Ends all rests, now and from now on.
@@ -187,9 +208,9 @@ impl Background {
     fn urgency(&self, task: Task, began: Instant) -> Urgency {
         let own = match task {
             _ if self.is_stopping.load(Relaxed) => Urgency::FULL,
-            // Each of these may be resting in a commit, for whose end the checkpoint would wait.
+            // Each of these may be resting in a commit, for whose end the checkpoint or the repair would wait.
             Task::Checkpoint | Task::Tidying | Task::Erasure | Task::Import
-                if self.is_checkpoint_awaited.load(Relaxed) =>
+                if self.is_checkpoint_awaited.load(Relaxed) || self.repairs.load(Relaxed) > 0 =>
             {
                 Urgency::FULL
             }
@@ -224,7 +245,7 @@ mod tests {
     use super::*;
 
     /// For how long a task rests in 300 ms of work, beside a worker that keeps waiting so long for a core.
-    fn rest_of(task: Task, core_wait: Duration, prepare: impl FnOnce(&Background)) -> Duration {
+    fn rest_of(task: Task, core_wait: Duration, prepare: impl FnOnce(&Arc<Background>)) -> Duration {
         let background = Arc::new(Background::new(Drive::new(0).open(Options::default()).unwrap().store));
         prepare(&background);
         let stopwatch = Stopwatch::start();
@@ -242,8 +263,21 @@ mod tests {
         let (short, long) = (Duration::ZERO, Duration::from_millis(10));
         assert!(!rest_of(Task::Merge, long, |_| {}).is_zero());
         assert!(rest_of(Task::Merge, short, |_| {}).is_zero());
-        assert!(rest_of(Task::Merge, long, Background::stop).is_zero());
+        assert!(rest_of(Task::Merge, long, |it| it.stop()).is_zero());
         assert!(rest_of(Task::Checkpoint, long, |it| it.follow_node(1, true)).is_zero());
-        assert!(rest_of(Task::Import, long, |it| it.writes_behind_imports.store(1, Relaxed)).is_zero());
+        assert!(rest_of(Task::Import, long, |it| it.queue_write(Some(Task::Checkpoint))).is_zero());
+    }
+
+    #[test]
+    fn work_that_may_be_in_a_repair_s_way_does_not_rest_until_that_has_ended() {
+        let long = Duration::from_millis(10);
+        for task in [Task::Checkpoint, Task::Tidying, Task::Erasure] {
+            assert!(rest_of(task, long, |it| it.queue_write(None)).is_zero(), "{task:?}");
+        }
+        let repair = |it: &Arc<Background>| {
+            it.queue_write(None);
+            it.write(None, || assert_eq!(it.urgency(Task::Import, Instant::now()), Urgency::FULL));
+        };
+        assert!(!rest_of(Task::Erasure, long, repair).is_zero());
     }
 }

@@ -2,11 +2,11 @@
 
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 use std::thread::Scope;
 use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use crossbeam_channel::{Receiver, RecvTimeoutError, Sender, bounded, unbounded};
+use runnel_model::budget::Task;
 use runnel_model::storage::{Done, Job};
 use runnel_proto::NodeId;
 use runnel_store::{Error, Store};
@@ -71,10 +71,6 @@ impl Maintenance {
         let committers = ImportCommitters::default();
         let background = Arc::clone(&worker.background);
         let save = move |job: Job| {
-            saver
-                .background
-                .writes_behind_imports
-                .fetch_sub(usize::from(!matches!(job, Job::Import(..))), Relaxed);
             saver.write(job);
             _ = for_erase.try_send(());
             has_saved.ring();
@@ -124,9 +120,7 @@ impl Maintenance {
     }
 
     pub fn run(&self, job: Job) {
-        self.background
-            .writes_behind_imports
-            .fetch_add(usize::from(!matches!(job, Job::Import(..))), Relaxed);
+        self.background.queue_write(Task::of(&job, None));
         self.writes.send(job).expect("the disk's threads outlive this");
     }
 }

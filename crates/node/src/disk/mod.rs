@@ -118,12 +118,9 @@ struct Worker<R> {
 impl<R: Fn(Result<Done, Error>)> Worker<R> {
     /// Runs a checkpoint, an import or a repair.
     fn write(&self, job: Job) {
-        let task = Task::of(&job, None);
-        let write = || self.step(Work::of(&job), |store, done| store.run(job, done).map(|()| false));
-        match task {
-            Some(task) => self.background.run(task, write),
-            None => write(),
-        };
+        self.background.write(Task::of(&job, None), || {
+            self.step(Work::of(&job), |store, done| store.run(job, done).map(|()| false));
+        });
     }
 
     /// A [step](Worker::step) of background work, unless that would meet known damage.
