@@ -615,6 +615,27 @@ fn a_read_since_a_time_has_what_was_sent_after_it_over_very_slow_links() {
     world.finish(&[chat(), probe()]);
 }
 
+/// A known issue, which seed 32000022000001 met at 7f0b8be6.
+#[test]
+#[should_panic(expected = "the read begins 3.6 s early")]
+fn a_read_since_a_time_begins_at_most_a_round_trip_early_beside_one_fast_clock() {
+    for (fast, pause_ms) in [A, B, C].into_iter().flat_map(|it| [0, 1_000, 2_000, 5_000].map(|ms| (it, ms))) {
+        let mut world = World::ready(Setup::plain(3, pause_ms));
+        let client = world.add_client();
+        world.sent(client);
+        world.slow_links(None, Duration::from_millis(398));
+        world.run_for(Duration::from_millis(2_700));
+        world.step_clock(fast, 3_924);
+        world.run_for(Duration::from_millis(pause_ms));
+        let old = world.sent(client);
+        world.run_for(Duration::from_millis(3_600));
+        let since = Start::Since((EPOCH + world.now()).as_millis() as u64);
+        let read = world.call(client, &chat(), None, |chat| Operation::Read(chat, since, 9));
+        let Ok(Reply::Page(page)) = world.outcome(read) else { panic!("a read has failed") };
+        assert!(page.messages.iter().all(|it| it.position > old), "the read begins 3.6 s early");
+    }
+}
+
 /// Gives all links round trips of 200 ms, and lets queues build up in them that take `wait_ms` in each direction.
 fn fill_links(world: &mut World, wait_ms: u64) {
     world.slow_links(None, Duration::from_millis(100));
