@@ -23,7 +23,7 @@ But the judge still counted a joining node towards the majority that an empty no
 | An allowance for this seed | The seed no longer has the story, and others may. |
 | **The judge asks for a majority of the old nodes as well as of the new** | Chosen. It already did so when it decided whether the moving shard itself must serve. |
 
-A test gives the judge the same story. It must still demand service if the leaving node is up, or if nothing moves. Lasting faults have tiny slices again.
+With that alone changed, the seed passes on the tree on which it had failed. A test gives the judge the same story. It must still demand service if the leaving node is up, or if nothing moves. Lasting faults have tiny slices again.
 
 ## Seed 22000001 reads early
 
