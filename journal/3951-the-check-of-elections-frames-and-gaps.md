@@ -14,7 +14,7 @@ The admission of frames, the refusal of old sends and the restore's gap were onl
 
 **The emptied witness and the move** ([3762](3762-which-waits-beside-an-emptied-witness-are-needed.md)). The proof holds, but the test asked less than it says. It looked at status once, after 25 s, had one seed,
 and sent nothing while no write may be confirmed. It now looks every second from 11 s on, has four seeds, and requires that a send is not confirmed.
-The first form of that sent at the moment of the fault, and was confirmed. That is the second which the assumption on disks allows, so it now sends after 2 s.
+The first form of that sent at the moment of the fault, and was confirmed. That is the second which the assumption on disks allows, so it now sends after 1 s.
 
 **The election beside a slow disk** ([3763](3763-an-election-waits-for-its-syncs.md)). These are the syncs from the leader's death to a new one, in four phases:
 
