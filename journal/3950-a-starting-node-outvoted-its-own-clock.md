@@ -29,6 +29,8 @@ the node sees that its wall clock has left the line of its monotonic one. A new 
 
 ## Still open
 
+[3952](3952-a-wrong-clock-had-served-no-quarantine.md) and [3953](3953-a-reboot-beside-runaway-clocks.md) take these up.
+
 A B that has rebooted has no bounds. If A's clocks have run away by more than its bounds allow, both nodes see just what they would if B had booted with a wrong clock, which is far more common.
 Taking in both clocks would never be early, but one node that boots with a wrong clock beside an absent one would then delay everything by its error. So it is a known issue.
 

@@ -356,3 +356,5 @@ When you add an entry, add one line for it to the list where it belongs.
 - [3981](3981-the-audit-log-marks-its-gaps.md) The audit log marks a kill and a reader under a gateway's name, and why it can neither count nor name what they hide.
 - [3985](3985-the-check-of-slices-and-streams.md) A check of slices, streams and the ring found no fault, and mended the judge of an emptied witness beside a move.
 - [3975](3975-a-tail-whose-reader-is-away.md) A tail runs out of time only while its reader waits, and no rest holds up a repair.
+- [3952](3952-a-wrong-clock-had-served-no-quarantine.md) A peer's leap has lasted only if its clock is wrong and outside its own bounds.
+- [3953](3953-a-reboot-beside-runaway-clocks.md) A rebooted node's slow clock counts against a lone peer's, as far back as that peer's last vote.

@@ -408,6 +408,17 @@ impl Clock {
         }
     }
 
+    /// The same for peers, who take a wrong clock outside its bounds to have served its quarantine. One that has only just
+    /// been left outside begins that at the next vote.
+    pub fn trust_to_tell(&self) -> Trust {
+        let is_out = self.bounds.is_some_and(|bounds| self.wall_error(bounds).abs() > NEAR / 1_000);
+        if self.leap.is_none() && self.own.trust == Trust::Wrong && is_out {
+            Trust::Quarantined
+        } else {
+            self.trust()
+        }
+    }
+
     /// What this node votes with while its wall clock is in quarantine.
     pub fn reckoning(&self) -> Option<Reckoning> {
         self.reckoning_at(self.own.at, self.wall_offset())
@@ -489,6 +500,11 @@ impl Clock {
         earliest != 0 && wall.abs_diff(wall.min(latest).max(earliest)) <= NEAR as u64 / 1_000
     }
 
+    /// Whether a peer's wall clock has served its quarantine. One that has jumped within wide bounds is wrong too, but has had none.
+    pub fn has_lasting_leap(heartbeat: &Heartbeat) -> bool {
+        heartbeat.trust() == Trust::Wrong && heartbeat.earliest != 0 && !Clock::is_backed_by_bounds(heartbeat)
+    }
+
     /// Whether a peer's vote lies outside the bounds, and is not known to be wrong, so that they might be stretched to take it in.
     pub fn is_contradicted_by(&self, reading: Reading) -> bool {
         let vote = match reading.trust {
@@ -559,6 +575,18 @@ impl Clock {
             self.bounds = Some(Bounds { interval, updated_at, wall_offset, is_backed: false });
             (self.reckoning, self.has_rebooted) = (interval, false);
         }
+    }
+
+    /// The earliest bound that a node without any may take from a peer. A peer that has had no vote has only its own two clocks,
+    /// which may have run ahead together. This node's wall clock may then be the right one, unless it is before that peer's last vote.
+    pub fn earliest_to_take(&self, heartbeat: &Heartbeat) -> LogTime {
+        let Heartbeat { earliest, latest, is_clock_set, .. } = *heartbeat;
+        // Bounds move apart by a quarter of the time without a vote.
+        let last_vote = earliest.saturating_sub(latest.saturating_sub(earliest).saturating_mul(4));
+        let is_unopposed = !is_clock_set && matches!(heartbeat.trust(), Trust::Right | Trust::Unknown);
+        // Wide bounds have no margin, and rounding must not leave the clock outside.
+        let own = self.wall().saturating_sub(JUMP as u64 / 1_000);
+        if is_unopposed && self.wall() >= last_vote { earliest.min(own) } else { earliest }
     }
 
     /// Updates the bounds from this node's wall clock and its peers'. `members` counts the node and its witnesses.
@@ -640,7 +668,7 @@ impl Clock {
         // A vote outside the bounds counts in two cases only. Either most clocks are outside and have served their
         // quarantine, or the clock has never jumped, so that this node's monotonic clock may be at fault.
         let outside = || voters.iter().filter(|it| !fits(it));
-        let dissenters = outside().filter(|it| it.trust == Trust::Wrong).count();
+        let dissenters = outside().filter(|it| it.trust == Trust::Wrong && !it.is_leap_unproven).count();
         // During a cut, a minority of the members' clocks can be most of those that are heard.
         self.follows_leap = self.has_bounds() && 2 * dissenters > heard && self.walls.have_most_leapt;
         if self.has_bounds() && !self.follows_leap {

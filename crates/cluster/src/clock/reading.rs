@@ -141,6 +141,8 @@ pub struct Reading {
     /// Whether it is from a peer that serves, and so has bounds by which it would have noticed a leap. For a quarantined
     /// peer, whether its bounds are checked.
     pub(super) is_serving: bool,
+    /// Whether it is from a peer whose clock, wrong or not, has served no quarantine.
+    pub(super) is_leap_unproven: bool,
     /// By how much the delay on the way has widened a quarantined peer's bounds.
     pub(super) delay: Micros,
     /// A quarantined peer's reckoning, if that has a vote.
@@ -164,6 +166,11 @@ impl Reading {
     /// Says whether the peer serves.
     pub fn serving(self, is_serving: bool) -> Reading {
         Reading { is_serving, ..self }
+    }
+
+    /// Says whether the peer's wall clock has served a quarantine.
+    pub fn lasting(self, has_lasted: bool) -> Reading {
+        Reading { is_leap_unproven: !has_lasted, ..self }
     }
 
     /// A peer whose wall clock is in quarantine had these bounds at some moment between `since` and `now`.

@@ -67,7 +67,7 @@ impl Node {
             sent: Moment { process: self.process, micros: self.now.to_micros() },
             echo,
             wall: self.view.clock.wall(),
-            trust: self.view.clock.trust().into(),
+            trust: self.view.clock.trust_to_tell().into(),
             earliest: self.view.clock.earliest(self.now),
             latest: self.view.clock.latest(self.now),
             is_clock_set: self.view.clock.is_checked(self.now),
@@ -133,7 +133,9 @@ impl Node {
                 true => Reading::quarantined(heartbeat.earliest, heartbeat.latest, since, now)
                     .reckoning(heartbeat.reckoning, since)
                     .serving(heartbeat.is_clock_set),
-                false => Reading::new(heartbeat.wall, trust, since, now).serving(has_kept_time),
+                false => Reading::new(heartbeat.wall, trust, since, now)
+                    .serving(has_kept_time)
+                    .lasting(Clock::has_lasting_leap(heartbeat)),
             };
             // The bounds would take in all of its blur, and spans would end late by that. A timely one is soon to follow.
             if is_timely || !self.view.clock.is_contradicted_by(reading) {
@@ -146,7 +148,10 @@ impl Node {
             _ if is_timely && heartbeat.is_clock_set && !is_quarantined => {
                 self.view.clock.start_from(heartbeat.earliest, heartbeat.latest, since)
             }
-            _ => self.view.clock.start_provisionally_from(heartbeat.earliest, heartbeat.latest, since),
+            _ => {
+                let earliest = self.view.clock.earliest_to_take(heartbeat);
+                self.view.clock.start_provisionally_from(earliest, heartbeat.latest, since)
+            }
         }
     }
 

@@ -734,22 +734,81 @@ fn a_node_that_was_long_down_does_not_take_its_time_from_one_whose_two_clocks_ha
     });
 }
 
-/// A known issue. To both nodes, this looks just like a B that has booted with a wrong clock.
-#[test]
-#[should_panic(expected = "the log's time is ahead")]
-fn a_node_that_reboots_does_not_take_its_time_from_one_whose_two_clocks_have_run_away() {
-    let mut world = World::ready(Setup::plain(3, 0));
+/// Cuts B's power while C is down, and starts it after `alone`. The script goes on 3 s later.
+fn reboot_beside_one_node(seed: u64, alone: Duration, fault: impl Fn(&mut World)) -> (World, ClientId) {
+    let mut world = World::ready(Setup::plain(3, seed));
     let client = world.add_client();
     world.kill(C);
     world.run_for(seconds(12));
     world.sent(client);
     world.cut_power(B);
-    world.drift_clock(A, 30, true);
-    world.run_for(seconds(20));
+    fault(&mut world);
+    world.run_for(alone);
     world.start(B);
     world.run_for(seconds(3));
-    let ahead = new_message_ahead_by(&mut world, client);
-    assert!(ahead <= 400, "the log's time is ahead by {ahead} ms");
+    (world, client)
+}
+
+fn reboot_beside_runaway_clocks(percents: &[i64]) {
+    for (&percent, seed) in percents.iter().flat_map(|it| (0..6).map(move |seed| (it, seed))) {
+        println!("{percent}%, seed {seed}");
+        let (mut world, client) =
+            reboot_beside_one_node(seed, seconds(20), |world| world.drift_clock(A, percent, true));
+        let ahead = new_message_ahead_by(&mut world, client);
+        assert!(ahead <= 400, "the log's time is ahead by {ahead} ms");
+        assert_nothing_ends_early(&mut world, client, |world| world.start(C));
+        assert_log_error(&mut world, client, 0);
+    }
+}
+
+#[test]
+fn a_node_that_reboots_does_not_take_its_time_from_one_whose_two_clocks_have_run_away() {
+    reboot_beside_runaway_clocks(&[8, 15, 30, 100, -8]);
+}
+
+/// Spans that began meanwhile would end late by the 80 s between the clocks.
+#[test]
+fn a_node_that_reboots_does_not_take_its_time_from_one_whose_two_clocks_race() {
+    for seed in 0..6 {
+        let (mut world, client) =
+            reboot_beside_one_node(seed, seconds(20), |world| world.drift_clock(A, 400, true));
+        let ahead = new_message_ahead_by(&mut world, client);
+        assert!(ahead <= 400, "the log's time is ahead by {ahead} ms");
+        world.start(C);
+        world.run_for(seconds(3));
+        assert_log_error(&mut world, client, 0);
+    }
+}
+
+/// A known issue. Nothing ends early, but the log's time stays behind.
+#[test]
+#[should_panic(expected = "the log's time is out by -")]
+fn a_node_that_reboots_does_not_take_its_time_from_one_whose_two_clocks_have_fallen_behind() {
+    reboot_beside_runaway_clocks(&[-30]);
+}
+
+/// To both nodes, this looks just like an A whose two clocks have run away.
+#[test]
+fn nothing_ends_early_beside_a_node_that_reboots_with_a_clock_that_could_be_right() {
+    for (step, seed) in [-4_000, -15_000].into_iter().flat_map(|it| (0..4).map(move |seed| (it, seed))) {
+        println!("{step} ms, seed {seed}");
+        let (mut world, client) =
+            reboot_beside_one_node(seed, seconds(20), |world| world.step_clock(B, step));
+        assert_nothing_ends_early(&mut world, client, |world| world.start(C));
+        assert_log_error(&mut world, client, 0);
+    }
+}
+
+#[test]
+fn a_node_that_reboots_with_a_clock_far_out_changes_nothing_beside_only_one_other() {
+    for (step, seed) in
+        [-30_000, -HOUR_MS, HOUR_MS].into_iter().flat_map(|it| (0..4).map(move |seed| (it, seed)))
+    {
+        println!("{step} ms, seed {seed}");
+        let (mut world, client) =
+            reboot_beside_one_node(seed, seconds(20), |world| world.step_clock(B, step));
+        assert_time_stays_right(&mut world, client, seconds(5));
+    }
 }
 
 /// The step is within what B's monotonic clock can have drifted meanwhile, so B's bounds do not expose it.

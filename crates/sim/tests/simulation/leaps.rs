@@ -288,6 +288,35 @@ fn the_clocks_leap_while_every_process_is_down() {
     });
 }
 
+/// A and B have been down for so long that their bounds hide the last step. C's do not. It matters who is heard first.
+#[test]
+fn clocks_that_have_jumped_within_wide_bounds_have_served_no_quarantine() {
+    for seed in 0..12 {
+        println!("seed {seed}");
+        let mut world = World::ready(Setup::plain(5, seed));
+        let (client, all) = (world.add_client(), [1, 2, 3, 4, 5].map(NodeId));
+        [A, B].into_iter().for_each(|node| world.kill(node));
+        world.run_for(seconds(20));
+        step_clocks(&mut world, &all, HOUR_MS);
+        for node in [A, B] {
+            world.isolate(node);
+            world.start(node);
+        }
+        world.run_for(seconds(1));
+        all[3..].iter().for_each(|&node| world.kill(node));
+        step_clocks(&mut world, &all, 1_500);
+        world.run_for(seconds(1));
+        [A, B].into_iter().for_each(|node| world.rejoin(node));
+        world.run_for(seconds(2));
+        all[3..].iter().for_each(|&node| world.start(node));
+        assert_log_error(&mut world, client, 0);
+        step_clocks(&mut world, &all, 0);
+        world.run_for(seconds(1));
+        assert_log_error(&mut world, client, 0);
+        world.finish(&[probe()]);
+    }
+}
+
 #[test]
 fn every_machine_reboots_in_turn_during_a_leap() {
     assert_survives_leaps(|world| {
