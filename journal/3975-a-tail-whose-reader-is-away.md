@@ -21,5 +21,5 @@ The cost: a reader that does wait through an outage may hear of it up to one tim
 ## Found in the same review
 
 - **A seed's allowance hid a broken promise.** Seed 32000022000001 was allowed 3,924 ms, a wrong clock's error. The guarantees allow a round trip, of 796 ms, unless most clocks are wrong. It is now a known issue, whose cause has not been found.
-  The seed has since taken another course. A script with those links and that clock, and all nodes up, is the expected failure.
+  The seed has since taken another course, and runs with no allowance. A script with those links and that clock, and all nodes up, is the expected failure.
 - **A repair could wait for work that rests.** It shares a thread with checkpoints, and the lock for commits with reclaiming and erasure. Only imports stopped resting for it. Now all four do, until it has ended. This was read in the source, and no delay was measured.

@@ -187,16 +187,7 @@ const FAMILIES: [u64; 28] = [
     UPGRADING,
 ];
 
-/// This seed has round trips of 796 ms, which is beyond the assumption about clocks, while one clock is 3,924 ms ahead.
-/// A `read` since a time then begins 3.6 s early. Journal 3840 has the trace.
-const TAILS_OVER_VERY_SLOW_LINKS: u64 = TAILING + MORE_LASTING + 1;
-
-#[test]
-fn tails_over_very_slow_links_keep_every_promise_with_times_that_are_right_to_the_worst_clock() {
-    simulate_lasting(TAILS_OVER_VERY_SLOW_LINKS, Some(Allowance::TimeError(Duration::from_millis(3_924))));
-}
-
-/// The same faults without tails.
+/// This seed has round trips of 796 ms, while one clock is 3,924 ms ahead.
 const READS_EARLY: u64 = MORE_LASTING + 1;
 
 /// A known issue. Journal 3985 tells of it.
@@ -217,7 +208,7 @@ fn tails_keep_every_promise_in_every_family_of_faults() {
         [0, SPLITTING, COLD, COLD + SPLITTING, UPGRADING].map(|cross| (cross + STREAMING + 100, 16));
     let all = FAMILIES.map(|family| (family, 6)).into_iter().chain(crossed);
     let seeds = all.flat_map(|(first, count)| TAILING + first..TAILING + first + count);
-    let seeds = seeds.filter(|&seed| seed != TAILS_OVER_VERY_SLOW_LINKS).map(|seed| seed..seed + 1);
+    let seeds = seeds.map(|seed| seed..seed + 1);
     let campaign = simulate_all(&Vec::from_iter(seeds));
     assert!(campaign.failures.is_empty(), "{:#?}", campaign.failures);
     for branch in ["tail: pushed to", "tail: goes on with another call", "tail: page in the history"] {
