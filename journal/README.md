@@ -358,3 +358,4 @@ When you add an entry, add one line for it to the list where it belongs.
 - [3975](3975-a-tail-whose-reader-is-away.md) A tail runs out of time only while its reader waits, and no rest holds up a repair.
 - [3952](3952-a-wrong-clock-had-served-no-quarantine.md) A peer's leap has lasted only if its clock is wrong and outside its own bounds.
 - [3953](3953-a-reboot-beside-runaway-clocks.md) A rebooted node's slow clock counts against a lone peer's, as far back as that peer's last vote.
+- [3971](3971-calls-that-wait-for-room-show-in-status.md) A shard whose calls have waited a second for room is reported as full.

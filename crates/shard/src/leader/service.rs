@@ -25,6 +25,8 @@ const EVIDENCE_LIFETIME: Duration = Duration::from_secs(6);
 const PROBE_AFTER: Duration = Duration::from_secs(4);
 /// A committed entry may wait this long for the index before that counts against the disk.
 const APPLY_TIMEOUT: Duration = Duration::from_secs(1);
+/// Calls that have waited this long for room are waiting for more than a handover.
+const ROOM_AWAITED: Duration = Duration::from_secs(1);
 
 /// How a replica's log is moving, sampled at each tick so that a message pays nothing for it.
 ///
@@ -114,6 +116,8 @@ impl Leader {
         let (evidence, now) = (&self.term.evidence, cx.now);
 
         let is_shedding = self.proposals.is_overloaded(state, cx.view) || evidence.has_shed_lately(now);
+        let lacks_room =
+            self.rate_limit.is_disk_full() || self.rate_limit.has_made_calls_wait(ROOM_AWAITED, now);
         let is_proven = self.is_established()
             && progress.has_applied_within(EVIDENCE_LIFETIME, state, now)
             && evidence.has_held_lease_within(EVIDENCE_LIFETIME, now);
@@ -121,7 +125,7 @@ impl Leader {
             stall
         } else if cx.local.jobs.is_stalled(now) && self.reads.longest_wait(&cx.local.jobs, now) >= STALL {
             Service::NotReading
-        } else if self.rate_limit.is_disk_full() || state.summary.disk_full {
+        } else if lacks_room || state.summary.disk_full {
             // A leader also stops refusing when the full node dies, so the shortage is over only once the log says so.
             Service::NoRoom
         } else if is_shedding && self.shard != ShardId::CONTROL {
@@ -162,6 +166,7 @@ mod tests {
 
     use super::*;
     use crate::context::Fixture;
+    use crate::leader::Allowance;
     use crate::leader::context::evidence::SHEDDING_LINGERS;
     use crate::leader::context::reads::Reading;
     use crate::state::HoldId;
@@ -225,6 +230,16 @@ mod tests {
             State::new(fixture.quotas.new_space(), Summary { disk_full: true, ..Summary::default() }, 0);
         let leader = Leader::new(ShardId(1), 1, 0, Instant::ZERO, Instant::ZERO);
         assert_eq!(leader.service(&Progress::default(), &state, fixture.read()), Service::NoRoom);
+    }
+
+    #[test]
+    fn a_shard_whose_calls_wait_for_room_is_not_serving_for_long() {
+        let wait = |leader: &mut Leader| {
+            leader.rate_limit.update(Some(Allowance { common: 0, last: 0 }), Instant::ZERO, |_| true);
+            assert!(leader.rate_limit.makes_calls_wait());
+        };
+        let reports = [ROOM_AWAITED / 2, ROOM_AWAITED].map(|after| service(after, wait));
+        assert_eq!(reports, [Service::Serving, Service::NoRoom]);
     }
 
     #[test]

@@ -286,6 +286,11 @@ impl RateLimit {
         self.calls_wait_until.is_some()
     }
 
+    /// Whether calls have been [made to wait](RateLimit::makes_calls_wait) for so long.
+    pub fn has_made_calls_wait(&self, span: Duration, now: Instant) -> bool {
+        self.calls_wait_until.is_some_and(|until| now + LONGEST_WAIT >= until + span)
+    }
+
     /// Whether the shard refuses what would store something new, because it has no majority with room.
     #[inline]
     pub fn is_disk_full(&self) -> bool {
