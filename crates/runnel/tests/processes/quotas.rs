@@ -298,8 +298,12 @@ async fn repeat_while_the_record_is_being_loaded(
     back_up(archive.path(), &guarded.cluster.folders()).await.ok();
     guarded.cluster.restore(archive.path(), "").await;
     guarded.cluster.start_all();
+    // A restored shard loads the record once, in its first count. The next start has no reason to.
     guarded.cluster.until_whole();
-    guarded.cluster.kill_all();
+    let has_loaded = async || guarded.cluster.status(NodeId(1)).await.counters["loads"] > 0;
+    until("the restored record has been loaded", has_loaded).await;
+    tokio::time::sleep(Duration::from_secs(2)).await;
+    guarded.cluster.stop(NodeId(1), PATIENCE).unwrap();
     guarded.cluster.start_all();
     guarded.cluster.until_whole();
 
