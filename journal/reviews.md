@@ -37,3 +37,4 @@
 - [3620](3620-breaking-the-clocks.md) The rule of most members' clocks held. The judge missed a member, a reboot moves `active_at`, and a fast clock pruned young backups.
 - [3660](3660-the-check-of-deaths-restores-and-clocks.md) The promises held after the changes to deaths, restores and clocks. A restart during a leap, beside a drifting clock, dates messages a second early.
 - [3690](3690-three-guesses-replaced.md) What replacing the guesses about restores, clocks and deaths has closed, cost and left.
+- [3960](3960-the-check-of-tails-handovers-and-rows.md) The promises held with tails, overloads, placement by load and rows. A crowd of watchers moved leaders until the rule for slow nodes was narrowed.
