@@ -127,7 +127,14 @@ mod tests {
 
     #[test]
     fn a_node_that_runs_keeps_its_shards_however_long_its_clients_wait() {
-        assert_eq!([0.4, 1.0].map(|share| verdict_after(1, move |_| (300, share, 20_000))), [None; 2]);
+        assert_eq!(
+            [0.4, 1.0].map(|share| verdict_after(1, move |millis| (
+                if millis < 2_000 { 1 } else { 300 },
+                share,
+                20_000
+            ))),
+            [None; 2]
+        );
     }
 
     #[test]

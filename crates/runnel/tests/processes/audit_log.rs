@@ -285,8 +285,12 @@ async fn a_parameter_that_a_route_ignores_neither_hides_nor_renames_a_call() {
 async fn the_founding_has_a_line() {
     let guarded = Guarded::start(3, &[]);
     let id = guarded.cluster.client().await.describe().await.unwrap().id;
-    let line = only_line(&guarded, json!({ "call": "init", "node_certificate": true })).await;
-    assert!(line["detail"]["cluster"] == format!("{id:016x}") && line["address"].is_string(), "{line}");
+    // The harness repeats the command until every node listens, and each call has a line.
+    let lines = || matching(&output(&guarded), &json!({ "call": "init", "node_certificate": true }));
+    until("the founding has a line", async || !lines().is_empty()).await;
+    for line in lines() {
+        assert!(line["detail"]["cluster"] == format!("{id:016x}") && line["address"].is_string(), "{line}");
+    }
 }
 
 /// The lines about a channel that a client with a node's certificate reads and deletes.
