@@ -73,3 +73,6 @@ The independent check then gave one channel 40,000 watchers. Its leader ran all 
 Counting follows too would have been the third special case, with reads and heavy frames to come. Nothing cheap tells a slow processor from dear work.
 
 So only the first half of the rule stays: **input waits, and no worker runs for a third of the time.** The fields for sends and spare CPU went again. A slower processor and unreported steal are not detected.
+
+The unit test of that rule then failed: an idle node that got a sudden load passed for slow, because its mean share needed 700 ms to rise. I gave the test a warm-up, and a second reader rightly called that hiding a bug.
+The test is back as it was, and the latest share counts too.

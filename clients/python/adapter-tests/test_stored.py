@@ -30,7 +30,7 @@ async def test_conversations_lists_sessions_and_tasks_open_whole(stored: Path, m
         # The time for which the folder lay unused puts off each timeout, and nothing else has changed.
         waiting = [turn for turns in recorded["turns"].values() for turn in turns if turn["until"]]
         gap = read["turns"]["ada/steps"][0]["until"] - recorded["turns"]["ada/steps"][0]["until"]
-        assert 0 <= gap <= time.time() * 1000 - max(turn["started_at"] for turn in waiting)
+        assert 0 < gap <= time.time() * 1000 - max(turn["started_at"] for turn in waiting)
         for turn in waiting:
             turn["until"] += gap
         assert read == recorded

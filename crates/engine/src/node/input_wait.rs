@@ -89,8 +89,10 @@ impl InputWait {
         let waits_less = |peer: &&Health| {
             OUTLIER_FACTOR * Duration::from_micros(peer.input_wait_micros.into()) <= self.mean()
         };
+        // The mean alone would still be low when a sudden load has reached an idle node.
+        let run_share = self.run_share.max(self.workers.run_share);
         let is_slower = self.mean() >= limit.wait
-            && self.run_share < HARDLY_RUNS
+            && run_share < HARDLY_RUNS
             && 2 * peers.iter().filter(waits_less).count() > peers.len();
         self.slow_since = is_slower.then(|| self.slow_since.unwrap_or(now));
         self.slow_since.is_some_and(|since| now >= since + limit.lasting)
@@ -127,14 +129,7 @@ mod tests {
 
     #[test]
     fn a_node_that_runs_keeps_its_shards_however_long_its_clients_wait() {
-        assert_eq!(
-            [0.4, 1.0].map(|share| verdict_after(1, move |millis| (
-                if millis < 2_000 { 1 } else { 300 },
-                share,
-                20_000
-            ))),
-            [None; 2]
-        );
+        assert_eq!([0.4, 1.0].map(|share| verdict_after(1, move |_| (300, share, 20_000))), [None; 2]);
     }
 
     #[test]
