@@ -16,7 +16,7 @@ Both guesses were wrong. It is not `early_dates`, and the clock's error is not t
 ## The fix
 
 **Most clocks within their bounds refute a leap, but for as much as the doubt can hide.** The leader logs the refutation and, in the same entry, a period that is only as wide as the doubt.
-A leader whose own clock is ahead does so too, once only words from after it went out are counted. No format changes. The fix is on the branch `wip/early-read`.
+A leader whose own clock is ahead does so too, once only words from after it went out are counted. No format changes. **It has not been applied,** since nobody else had tried to break it, and a mistake here would leave messages out of a read.
 
 ```diff
 +++ b/crates/cluster/src/clock/mod.rs
