@@ -61,7 +61,20 @@ runnel bench bench/scenarios/dense.toml --broker BUILD --json --set measure=20s 
 No send failed, and the host took at most 0.03 cores. The worst window of `tokens` was worse in two pairs of three. Single seconds of 100 to 400 ms decide it in both builds, and their cause is not traced.
 An earlier series, of `7dda258f` on a disturbed host, is in [3696](3696-a-node-hands-over-when-its-input-waits.md#in-an-overload-it-thrashed). Its calm runs had 113 and 379 ms for `34fe1255`, and 91 for the newer build.
 
-`tokens-slice` is in [3696](3696-a-node-hands-over-when-its-input-waits.md#with-several-workers-the-shards-left-too-slowly). With the first form of the handover, a silent zone stalled messages for 395 to 438 ms, and no send failed.
+`tokens-slice` was cut to 115 s, with a node frozen for 80% from second 50 to 62, and a zone silent from 78 to 93. The host was disturbed in four of these six runs, three of them the new build's.
+[3696](3696-a-node-hands-over-when-its-input-waits.md#with-several-workers-the-shards-left-too-slowly) has a calm series of an earlier build.
+
+| `tokens-slice` | `34fe1255` | New | Target |
+|---|---|---|---|
+| Failed sends | 381,286; 235,778; 191,973 | 0; 0; 0 | 0 |
+| Longest wait beside the slow node, ms | Infinite | 1,909; 1,155; 1,778 | |
+| Worst-window p99 from 2 s after it slows, ms | Infinite | **84**; 34; 28 | 50 |
+| Longest stall at the zone's loss and return, ms | 463; 864; 395 | 406; 758; 430 | 1,000 |
+| Worst-window p99 from 2 s after that loss, ms | 52; 57; 64 | 28; **510**; 42 | 100 |
+| Worst second's p99 before any fault, ms | 195; 293; 158 | 414; 365; 124 | 50 in the worst window |
+| Cores that the host took | 0.02; 0.04; 0.51 | 0.11; 0.70; 0.23 | |
+
+The 510 ms are of 17 bad seconds in a row in the most disturbed run, and are not traced. The budget has not removed the bad seconds without a fault, so they may be the shared disk's.
 
 ## What was not checked
 
