@@ -443,7 +443,15 @@ impl Engine<'_, '_> {
         let checks =
             [(runnel_archive::MARK_CHECKS, self.bucket_mark.follow(broker.cluster(), broker.cold_bytes()))];
         broker.set_driver_counters(
-            [&self.store.counters()[..], &network.counters(), &workers, &rests, &checks].concat(),
+            [
+                &self.store.counters()[..],
+                &network.counters(),
+                &network.traffic_counters(),
+                &workers,
+                &rests,
+                &checks,
+            ]
+            .concat(),
         );
         if network.is_among_strangers() {
             return Err(match broker.cluster().last_node {

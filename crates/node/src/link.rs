@@ -175,6 +175,8 @@ pub struct Link {
     /// The other end has shown a node's certificate.
     pub is_node: bool,
     has_tls: bool,
+    /// What has been read since the bytes were last counted.
+    read_bytes: u64,
 }
 
 impl Link {
@@ -184,7 +186,7 @@ impl Link {
         take_in(session.as_deref_mut(), &[], &mut received)?;
         session.iter_mut().for_each(|session| session.set_buffer_limit(Some(SEALED_BYTES)));
         let outlet = Arc::new(Outlet { stream, unsent: Mutex::new(Unsent { session, ..Unsent::default() }) });
-        Ok(Link { outlet, received, hung_up: false, is_node, has_tls })
+        Ok(Link { outlet, received, hung_up: false, is_node, has_tls, read_bytes: 0 })
     }
 
     /// Reads once. Says how much came, and whether there may be more. The end of the stream is an error.
@@ -192,6 +194,7 @@ impl Link {
         match (&self.outlet.stream).read(scratch) {
             Ok(0) => Err(ErrorKind::UnexpectedEof.into()),
             Ok(count) => {
+                self.read_bytes += count as u64;
                 let mut unsent = self.has_tls.then(|| self.outlet.unsent.lock());
                 let session = unsent.as_mut().and_then(|unsent| unsent.session.as_deref_mut());
                 take_in(session, &scratch[..count], &mut self.received)?;
@@ -214,6 +217,11 @@ impl Link {
     pub fn limit_last_words(&self) {
         #[cfg(target_os = "linux")]
         let _ = socket2::SockRef::from(&self.outlet.stream).set_tcp_user_timeout(Some(LAST_WORDS_TIMEOUT));
+    }
+
+    /// How many bytes have been read from the socket and written to it since the last call.
+    pub fn take_byte_counts(&mut self) -> (u64, u64) {
+        (std::mem::take(&mut self.read_bytes), std::mem::take(&mut self.outlet.unsent.lock().written_bytes))
     }
 
     pub fn release_buffer(&mut self) {
@@ -239,6 +247,8 @@ struct Unsent {
     is_full: bool,
     /// It holds what has been encrypted and not written, which `bytes` leaves out.
     session: Option<Session>,
+    /// What the socket has taken since the bytes were last counted.
+    written_bytes: u64,
 }
 
 impl Outlet {
@@ -314,9 +324,10 @@ impl Outlet {
         while !unsent.is_full {
             let mut slices = [IoSlice::new(&[]); MAX_SLICES];
             slices.iter_mut().zip(&unsent.pieces).for_each(|(slice, bytes)| *slice = IoSlice::new(bytes));
+            let on_socket = |&count: &usize| unsent.written_bytes += count as u64;
             let written = match (&mut unsent.session, &slices[..unsent.pieces.len().min(MAX_SLICES)]) {
                 (Some(session), _) if session.wants_write() => {
-                    session.write_tls(&mut &self.stream).map(|_| 0)
+                    session.write_tls(&mut &self.stream).inspect(on_socket).map(|_| 0)
                 }
                 (_, []) => break,
                 (Some(session), pieces) => match session.writer().write_vectored(pieces) {
@@ -324,8 +335,8 @@ impl Outlet {
                     Ok(0) => Err(ErrorKind::WriteZero.into()),
                     written => written,
                 },
-                (None, [only]) => (&self.stream).write(only),
-                (None, several) => (&self.stream).write_vectored(several),
+                (None, [only]) => (&self.stream).write(only).inspect(on_socket),
+                (None, several) => (&self.stream).write_vectored(several).inspect(on_socket),
             };
             match written {
                 Ok(count) => unsent.advance(count),

@@ -14,6 +14,7 @@ mod nodes;
 mod output;
 mod poller;
 mod relaying;
+mod traffic;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::io;
@@ -79,6 +80,7 @@ pub struct Network {
     /// How many clients have been welcomed.
     welcomed: usize,
     totals: Totals,
+    traffic: traffic::Traffic,
     intake: Arc<Intake>,
     /// What the broker was last told.
     was_short_of_buffers: bool,
@@ -141,6 +143,7 @@ impl Network {
             lobby: Lobby::new(),
             welcomed: 0,
             totals: Totals::default(),
+            traffic: Default::default(),
             intake: Intake::new(&config.limits),
             was_short_of_buffers: false,
             own_ip,
@@ -385,6 +388,7 @@ impl Network {
 
     fn remove(&mut self, key: usize) -> Option<Connection> {
         let mut connection = self.connections.remove(key)?;
+        self.traffic.count(&mut connection);
         self.totals.half_sent.set(&mut connection.half_sent, 0);
         self.totals.buffered.set(&mut connection.buffered, 0);
         self.unassigned.retain(|&other| other != key);
@@ -415,6 +419,7 @@ impl Network {
     /// Closes what has been silent too long. The broker sees to clients.
     pub fn sweep(&mut self, broker: &mut Node) {
         self.hurry(broker);
+        self.review_traffic(broker);
         self.tell_held_back(broker);
         self.close_stalled(broker);
         self.recount_buffered(broker);

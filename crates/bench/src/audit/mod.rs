@@ -15,6 +15,7 @@ macro_rules! require {
 }
 
 pub mod body;
+pub mod events;
 mod hold;
 mod ledger;
 mod sends;

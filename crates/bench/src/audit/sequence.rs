@@ -3,12 +3,14 @@
 //! The sender repeats a call until it is answered, and gives a refused send's number to its next send. So
 //! send `n` must be at seq `n + 1`, and each answer has exactly one right value.
 
+use std::collections::VecDeque;
+
 use runnel_client::limits::PAGE_BYTES;
 use runnel_client::{ChannelInfo, Position};
 use runnel_proto::wire::{Message, Page};
 
 use super::body::{self, Key};
-use super::{SendNumber, Verdict};
+use super::{SendNumber, Verdict, events};
 use crate::time::Moment;
 
 /// Each counter is the seq of the last message that has come so far.
@@ -20,9 +22,31 @@ pub struct Sequence {
     acknowledged: u32,
     delivered: u32,
     committed: u32,
+    /// If the bodies are [`events`], which have no stamps: the times for which the undelivered ones were scheduled.
+    #[expect(
+        clippy::box_collection,
+        reason = "a million channels with stamped bodies pay only for the pointer"
+    )]
+    event_times: Option<Box<VecDeque<Moment>>>,
 }
 
 impl Sequence {
+    /// For a channel whose bodies are [`events`].
+    pub fn of_events() -> Sequence {
+        Sequence { event_times: Some(Box::default()), ..Sequence::default() }
+    }
+
+    pub fn has_events(&self) -> bool {
+        self.event_times.is_some()
+    }
+
+    /// Call this with each [`Self::sending`].
+    pub fn note_scheduled(&mut self, at: Moment) {
+        if let Some(times) = &mut self.event_times {
+            times.push_back(at);
+        }
+    }
+
     pub fn position(&self, seq: u32) -> Position {
         Position::new(self.life, seq.into())
     }
@@ -57,6 +81,7 @@ impl Sequence {
     /// Every later send must be refused too. Make no new one until they all have been answered.
     pub fn on_refused(&mut self, number: SendNumber) -> Verdict {
         self.sent -= 1;
+        self.event_times.as_mut().and_then(|times| times.pop_back());
         let stored = self.acknowledged.max(self.delivered);
         require!(
             number.0 >= stored,
@@ -72,7 +97,8 @@ impl Sequence {
         self.delivered = self.delivered.max(at.seq as u32);
         require!(at.seq > last.seq, Ordered, "{at} was delivered after {last}, with no hand-back");
         require!(at.seq == last.seq + 1, Ordered, "{at} was delivered after {last}, leaving a gap");
-        self.check_message(key, message)
+        let stamp = self.check_message(key, message)?;
+        Ok(stamp.or_else(|| self.event_times.as_mut()?.pop_front()).expect("the send was made, and so noted"))
     }
 
     pub fn on_committed(&mut self, seq: u32) {
@@ -139,11 +165,21 @@ impl Sequence {
         Ok(())
     }
 
-    fn check_message(&mut self, key: Key, message: &Message) -> Verdict<Moment> {
+    /// Gives the body's stamp, if it has one.
+    fn check_message(&mut self, key: Key, message: &Message) -> Verdict<Option<Moment>> {
         let at = message.position.unwrap_or_default();
         require!(message.headers.is_empty(), NoDamage, "{at} has headers that were never sent");
+        if self.has_events() {
+            let number = SendNumber((at.seq as u32).saturating_sub(1));
+            require!(
+                events::is_intact(key, number, &message.body),
+                NoDamage,
+                "{at} is not the event that was sent"
+            );
+            return self.place(number, at).map(|()| None);
+        }
         let (number, scheduled) = body::check_stamped(key, &message.body)?;
-        self.place(number, at).map(|()| scheduled)
+        self.place(number, at).map(|()| Some(scheduled))
     }
 
     fn place(&mut self, number: SendNumber, at: Position) -> Verdict {
@@ -217,6 +253,25 @@ mod tests {
             assert_eq!(broken(verdict), Some(Promise::NoDamage));
         }
         assert_eq!(broken(under_way().on_delivery(Key(8), &sound)), Some(Promise::NoDamage));
+    }
+
+    #[test]
+    fn an_event_must_be_that_of_its_position_and_keeps_its_time_through_a_refusal() {
+        let deliver = |number| {
+            let mut sequence = Sequence::of_events();
+            for scheduled in [10, 20] {
+                sequence.sending();
+                sequence.note_scheduled(Moment(scheduled));
+                if scheduled == 10 {
+                    sequence.on_refused(SendNumber(0)).unwrap();
+                }
+            }
+            let mut body = Vec::new();
+            events::write(&mut body, KEY, SendNumber(number));
+            sequence
+                .on_delivery(KEY, &Message { position: Some(at(1)), body: body.into(), ..Message::default() })
+        };
+        assert_eq!((deliver(0), broken(deliver(1))), (Ok(Moment(20)), Some(Promise::NoDamage)));
     }
 
     #[test]

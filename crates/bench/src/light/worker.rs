@@ -20,9 +20,10 @@ use runnel_proto::{Code, Error, ShardId, frame};
 use super::routing::{Change, LinkId, Routing, SessionId};
 use super::session::{Call, Message, Session};
 use crate::audit::body::{self, Key};
-use crate::audit::{REPLAYED, Sequence, Timing, Verdict, Violation};
+use crate::audit::{REPLAYED, Sequence, Timing, Verdict, Violation, events};
 use crate::faults::Disturbance;
 use crate::measure::{ClassId, End, Ends, Tally};
+use crate::scenario::Bodies;
 use crate::stage::Stage;
 use crate::time::Moment;
 use crate::traffic::names::{USUAL_PREFIX, name};
@@ -97,6 +98,7 @@ pub struct Worker {
     max_backlog: usize,
     /// Memory for the name and the body of the call that is being written.
     scratch: BytesMut,
+    event: Vec<u8>,
     /// The clock is read once for each batch of work.
     now: Moment,
     /// The same, as the library's throttles take it.
@@ -135,6 +137,7 @@ impl Worker {
             room: usize::MAX,
             max_backlog: MAX_BACKLOG / share.count as usize,
             scratch: BytesMut::new(),
+            event: Vec::new(),
             now,
             instant: Instant::now(),
             progressed_at: now,
@@ -165,7 +168,10 @@ impl Worker {
         let shard = self.routing.owner_of(hash);
         self.channels.push(Channel {
             key,
-            audit: Sequence::default(),
+            audit: match self.stage.scenario.light.bodies {
+                Bodies::Random => Sequence::default(),
+                Bodies::Events => Sequence::of_events(),
+            },
             class,
             first_shard: shard,
             hash,
@@ -347,6 +353,7 @@ impl Worker {
         while let Some(message) = session.next_message(self.instant) {
             let channel = &mut self.channels[message.channel.0 as usize];
             let (number, previous) = (channel.audit.sending(), channel.last_send);
+            channel.audit.note_scheduled(message.scheduled);
             channel.last_send = session.push(Call::Send { message, number, previous });
         }
         while let Some((call, number, awaited)) = self.sessions[id.0 as usize].next_unwritten() {
@@ -371,13 +378,14 @@ impl Worker {
         encoded.kind = Some(match call {
             Call::Send { message, number, previous } => {
                 encoded.previous = if channel.audit.follows_acknowledged(number) { 0 } else { previous };
-                body::write_stamped(
-                    &mut self.scratch,
-                    channel.key,
-                    number,
-                    message.length as usize,
-                    message.scheduled,
-                );
+                if channel.audit.has_events() {
+                    self.event.clear();
+                    events::write(&mut self.event, channel.key, number);
+                    self.scratch.extend_from_slice(&self.event);
+                } else {
+                    let length = message.length as usize;
+                    body::write_stamped(&mut self.scratch, channel.key, number, length, message.scheduled);
+                }
                 call::Kind::Send(wire::Send { body: self.scratch.split().freeze(), headers: vec![] })
             }
             Call::Commit { seq, .. } => {

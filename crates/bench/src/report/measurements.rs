@@ -21,6 +21,8 @@ pub struct Measurements {
     /// Which of them this is, from 0.
     pub part: u64,
     pub nodes: usize,
+    #[serde(default)]
+    pub zones: u32,
     pub agents: usize,
     /// Those of the nodes and of the generator.
     pub cores: (usize, usize),

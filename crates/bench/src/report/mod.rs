@@ -69,6 +69,7 @@ pub struct Report {
     disk_bytes_per_msg: Option<f64>,
     device_bytes_per_msg: Option<f64>,
     network_bytes_per_msg: Option<f64>,
+    zone_bytes_per_msg: Option<zones::ZoneBytes>,
     nodes_read: Option<f64>,
     machine_cores: Option<f64>,
     machine_cpu_us_per_msg: Option<f64>,
@@ -231,6 +232,7 @@ impl Report {
             disk_bytes_per_msg: whole.disk_bytes_per_msg,
             device_bytes_per_msg: whole.device_bytes_per_msg,
             network_bytes_per_msg: whole.network_bytes_per_msg,
+            zone_bytes_per_msg: zones::ZoneBytes::new(run),
             nodes_read: mean(of_nodes_only(usage), |usage| usage.nodes.into()),
             machine_cores: whole.machine_cores,
             machine_cpu_us_per_msg: ratio(
@@ -399,3 +401,4 @@ fn mean(usage: &[Usage], figure: impl Fn(&Usage) -> f64) -> Option<f64> {
 
 #[cfg(test)]
 mod tests;
+mod zones;

@@ -119,6 +119,9 @@ impl Report {
                 format!("{disk} written, {device} to the device and {network} on the network, for a message"),
             )?;
         }
+        if let Some(bytes) = &self.zone_bytes_per_msg {
+            row(f, "between zones", bytes.to_string())?;
+        }
         if let (Some(micros), Some(busiest), Some(packets)) =
             (self.machine_cpu_us_per_msg, self.busiest_machine_cores, self.packets_per_msg)
         {

@@ -98,6 +98,7 @@ impl Conductor<'_> {
             parts: self.options.part.count,
             part: self.options.part.index,
             nodes: stage.description.members.len(),
+            zones: scenario.zones,
             agents: scenario.agents,
             cores: (cores.brokers.len(), cores.generator.len()),
             classes: scenario.classes.keys().cloned().collect(),

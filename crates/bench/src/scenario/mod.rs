@@ -123,11 +123,27 @@ pub struct Light {
     pub commit_every: Duration,
     /// The share of the channels whose names are chosen to fall in one shard.
     pub hot_shard: f64,
+    pub bodies: Bodies,
+}
+
+/// What the light generator's messages hold.
+#[derive(Clone, Copy, Debug, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Bodies {
+    /// Incompressible bytes, of their class's `size`.
+    Random,
+    /// A model's JSON events, whose formats decide their sizes.
+    Events,
 }
 
 impl Default for Light {
     fn default() -> Light {
-        Light { tick: Duration::from_millis(1), commit_every: Duration::ZERO, hot_shard: 0.0 }
+        Light {
+            tick: Duration::from_millis(1),
+            commit_every: Duration::ZERO,
+            hot_shard: 0.0,
+            bodies: Bodies::Random,
+        }
     }
 }
 

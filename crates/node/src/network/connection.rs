@@ -89,6 +89,8 @@ pub(super) struct Connection {
     pub dialled: Option<NodeId>,
     /// What a connection between nodes is for. The end that dials decides.
     pub lane: Lane,
+    /// It is with a node of another zone.
+    pub crosses_zones: bool,
     pub heard_at: Instant,
     /// Until it has proved who it is.
     pub ticket: Option<Ticket>,
@@ -130,6 +132,7 @@ impl Connection {
             party,
             dialled,
             lane: Lane::Main,
+            crosses_zones: false,
             heard_at: now,
             ticket: None,
             is_welcomed: false,

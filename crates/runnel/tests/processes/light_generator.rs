@@ -56,6 +56,8 @@ fn every_message_is_committed_while_a_zone_is_killed_and_a_node_joins() {
     let figures = figures_of(&mut small("chat-capacity", &settings));
     assert_all_arrived(&figures);
     assert_eq!(figures["calls"]["commit"], figures["calls"]["send"]);
+    // Two copies of each body, of 512 B on average, go to other zones.
+    assert!(figures["zone_bytes_per_msg"]["between_nodes"].as_f64() > Some(200.0), "{figures}");
 }
 
 #[test]
