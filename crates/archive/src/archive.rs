@@ -174,8 +174,8 @@ impl Archive {
         }
     }
 
-    pub(crate) fn write_sealed(&self, name: &str, message: &impl Message) -> Result<(), Error> {
-        self.objects.put(name, seal(message, self.location.key.as_ref()))
+    pub(crate) fn write_sealed(&self, name: &str, message: &impl Message, format: u32) -> Result<(), Error> {
+        self.objects.put(name, seal(message, format, self.location.key.as_ref()))
     }
 
     pub(crate) fn read_sealed<T: Message + Default>(&self, name: &str) -> Result<T, Error> {

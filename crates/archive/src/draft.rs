@@ -177,7 +177,7 @@ impl<'a> Draft<'a> {
         manifest.follows_erasure = self.options.follows_erasure;
         // An upload that has failed may still take effect, and the manifest must then find its files.
         self.may_have_manifest = true;
-        self.archive.write_sealed(&manifest_file(&self.name), &manifest)?;
+        self.archive.write_sealed(&manifest_file(&self.name), &manifest, manifest.cluster.stamp())?;
         Ok(Taken {
             name: self.name.clone(),
             manifest,

@@ -7,6 +7,8 @@
 
 use std::collections::BTreeMap;
 
+use runnel_proto::versions::FIRST_ROLLING_FORMAT;
+
 use crate::archive::{backup_identity, backup_number};
 use crate::catalog::{Catalog, Listed, State};
 use crate::format::{Erasure, Names};
@@ -108,7 +110,8 @@ pub fn record_erasure(archive: &Archive, backup: &str, names: Names) -> Result<(
     let outdated = catalog.backups.iter().filter(|it| it.state == State::Outdated && precedes(it, backup));
     let covered_backups = outdated.map(|it| it.name.clone()).collect();
     let record = Erasure { id: rand::random(), backup: backup.into(), names, covered_backups };
-    archive.write_sealed(&record_file(backup), &record)
+    let formats = catalog.backups.iter().flat_map(|it| &it.outline).map(|it| it.cluster.stamp());
+    archive.write_sealed(&record_file(backup), &record, formats.fold(FIRST_ROLLING_FORMAT, u32::max))
 }
 
 /// The highest number of an erasure's backup, which may have been lost. No new backup may take a number that an erasure covers.

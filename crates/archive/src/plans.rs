@@ -97,7 +97,7 @@ pub fn plan(
         home: Some(archive.home()?),
     };
     restore_packs(archive, &Selection::of(archive, &plan, erased)?, &plan)?;
-    archive.write_sealed(&plan_file(&plan.name()), &plan).map_err(|error| {
+    archive.write_sealed(&plan_file(&plan.name()), &plan, plan.cluster.stamp()).map_err(|error| {
         Error::Refused(format!("the plan can't be recorded in the archive, which must be writable: {error}"))
     })?;
     Ok(plan)

@@ -34,8 +34,9 @@ impl ArchiveKey {
     }
 }
 
-pub fn seal(message: &impl Message, key: Option<&ArchiveKey>) -> Vec<u8> {
-    let (format, mut message) = (DISK_FORMAT.newest.to_le_bytes(), message.encode_to_vec());
+/// `format` is that of the cluster that the file is about, so that its earlier release can use the archive until an upgrade is finalized.
+pub fn seal(message: &impl Message, format: u32, key: Option<&ArchiveKey>) -> Vec<u8> {
+    let (format, mut message) = (format.to_le_bytes(), message.encode_to_vec());
     let body = match key {
         None => [&format[..], &[PLAIN], &message].concat(),
         Some(key) => {

@@ -125,7 +125,11 @@ impl Archive {
         let earlier = self.salvages()?.remove(&(cluster_id, epoch)).unwrap_or_default();
         let number = earlier.keys().next_back().map_or(0, |last| last + 1);
         let record = Salvage { cluster_id, epoch, version, is_finished: salvaged.is_some() };
-        self.write_sealed(&format!("{SALVAGES}/{cluster_id:016x}-{epoch:016x}-{number:x}"), &record)
+        self.write_sealed(
+            &format!("{SALVAGES}/{cluster_id:016x}-{epoch:016x}-{number:x}"),
+            &record,
+            before.stamp(),
+        )
     }
 
     /// A damaged record counts as that of an unfinished salvage.

@@ -255,6 +255,9 @@ pub fn refound(before: &Cluster, id: u64, founders: Vec<Member>, highest: u64, n
         splits_by_order_only: before.splits_by_order_only,
         bucket: before.bucket.clone(),
         cold_after: before.cold_after,
+        // Only `cluster finalize` shuts an earlier release out of a cluster or its archive.
+        active_format: before.stamp(),
+        required_format: before.stamp(),
 
         id,
         members: cluster.members,
@@ -262,8 +265,6 @@ pub fn refound(before: &Cluster, id: u64, founders: Vec<Member>, highest: u64, n
         shard_places: cluster.shard_places,
         last_node: cluster.last_node,
         epoch: cluster.epoch,
-        active_format: cluster.active_format,
-        required_format: cluster.required_format,
         replaced_ids: cluster.replaced_ids,
         replaced_epochs: cluster.replaced_epochs,
         surviving_disks: cluster.surviving_disks,

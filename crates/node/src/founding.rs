@@ -127,6 +127,7 @@ pub fn find_cluster(
         shards: config.shards,
         runs_alone: config.runs_alone(),
         wanted_id: config.cluster_id.unwrap_or(0),
+        newest_format: config.newest_format(),
         ..Greeting::default()
     };
     let own_ip = listener.local_addr()?.ip();

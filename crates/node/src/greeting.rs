@@ -92,6 +92,9 @@ pub struct Greeting {
     /// With `cluster`: most of the control group has just been heard to have no later description.
     #[prost(bool, tag = "86")]
     pub is_current: bool,
+    /// From a node that is still looking: the newest disk format that it reads. Releases of format 8 state none.
+    #[prost(uint32, tag = "88")]
+    pub newest_format: u32,
 }
 
 impl Greeting {

@@ -13,6 +13,7 @@ use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, ToSocketAddrs};
 use std::time::{Duration, Instant};
 
 use runnel_cluster::control::{self, MAX_MEMBERS};
+use runnel_proto::versions::FIRST_ROLLING_FORMAT;
 use runnel_proto::wire::{Cluster, Member};
 use runnel_tls::Credentials;
 
@@ -149,7 +150,11 @@ fn describe(founders: &[Founder]) -> Result<Cluster, InitError> {
         zone: greeting.zone.clone(),
         ..Member::default()
     };
-    Ok(control::found(rand::random::<u64>().max(1), greetings().map(member).collect(), shards))
+    let cluster = control::found(rand::random::<u64>().max(1), greetings().map(member).collect(), shards);
+    // This program may be of a later release than a founder.
+    let formats = greetings().map(|greeting| greeting.newest_format.max(FIRST_ROLLING_FORMAT));
+    let format = formats.fold(cluster.format(), u32::min);
+    Ok(Cluster { active_format: format, required_format: format, ..cluster })
 }
 
 fn offer(cluster: &Cluster, founder: &Founder, tls: Option<&Credentials>) -> io::Result<()> {

@@ -8,14 +8,11 @@ pub const CLIENT_PROTOCOL: Versions = Versions { oldest: 2, newest: 2 };
 /// Of all that passes between nodes, entries and shard transfers included.
 pub const NODE_PROTOCOL: Versions = Versions { oldest: 9, newest: 9 };
 /// Of everything in a data folder.
-pub const DISK_FORMAT: Versions = Versions { oldest: 5, newest: 8 };
+pub const DISK_FORMAT: Versions = Versions { oldest: 5, newest: 9 };
 /// The first format from which a cluster is upgraded node by node. A folder of an earlier one gets this stamp when it is opened.
 pub const FIRST_ROLLING_FORMAT: u32 = 8;
 
 /// The first format with rows, which log a streaming channel's messages without its name.
-///
-/// It is above the newest, so only the simulator and nodes that play the next release write rows. They save a fifth of the bytes that a
-/// token takes on the disks, and are off until real folders, backups and buckets have been tried with them. See journal 3822.
 pub const ROWS_FORMAT: u32 = 9;
 
 /// A range of versions, with both of its ends.

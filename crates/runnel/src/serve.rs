@@ -98,7 +98,7 @@ pub struct Settings {
     pub shuffle_workers: bool,
     // This lets one build test an upgrade. It is off because no real release opens the folder once such an upgrade has been
     // finalized (journal 3380). Turn it on only in a test.
-    /// For tests: play the next release, whose format has rows
+    /// For tests: play the next release, whose format differs only by its number
     #[arg(long, env = "RUNNEL_PLAY_NEXT_RELEASE", hide = true)]
     #[serde(skip)]
     pub play_next_release: bool,

@@ -1,19 +1,19 @@
 //! Has nodes start with either of two releases during a storm, while an operator tries to finalize the upgrade.
 //!
-//! The two differ only in the format that they claim to read, so this judges the gate and not any format.
+//! Both are this code. The old one claims to read only the format before the newest, in which the cluster is founded.
 
 use std::collections::BTreeMap;
 
 use runnel_client::protocol::Operation;
 use runnel_proto::NodeId;
-use runnel_proto::versions::{DISK_FORMAT, ROWS_FORMAT};
+use runnel_proto::versions::DISK_FORMAT;
 
 use super::{ClientId, Event, World};
 use crate::agenda::millis;
 use crate::chance::Chance;
 
-const OLD: u32 = DISK_FORMAT.newest;
-const NEW: u32 = OLD + 1;
+pub(super) const OLD: u32 = NEW - 1;
+const NEW: u32 = DISK_FORMAT.newest;
 
 pub(super) enum ReleaseEvent {
     Finalize,
@@ -81,11 +81,8 @@ impl World {
 
     /// The newest format of the release with which a node starts. An operator whose old one refuses the folder starts the new one.
     pub(super) fn draw_release(&mut self, id: NodeId) -> u32 {
-        if self.setup.rows {
-            return ROWS_FORMAT;
-        }
         let is_refused = self.is_stamped(id) || self.node(id).given.stamp() > OLD;
-        let Some(releases) = &mut self.releases else { return OLD };
+        let Some(releases) = &mut self.releases else { return NEW };
         let is_old = releases.rarity.is_some_and(|rarity| releases.chance.one_in(rarity));
         if is_old && !is_refused { OLD } else { NEW }
     }
@@ -102,10 +99,8 @@ impl World {
 
     /// Call after a node's turn. It does what the driver does about formats, and says false if that has ended the process.
     pub(super) fn review_release(&mut self, id: NodeId) -> bool {
-        if self.setup.rows {
-            self.process_mut(id).expect("it is running").broker.set_stamp(ROWS_FORMAT);
-        }
         if self.releases.is_none() {
+            self.process_mut(id).expect("it is running").broker.set_stamp(NEW);
             return true;
         }
         let (is_stamped, starts, is_active) =

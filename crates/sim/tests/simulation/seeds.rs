@@ -5,8 +5,8 @@ use std::time::Duration;
 use runnel_sim::{
     AIMED_DAMAGE, Allowance, CHANGING, COLD, CROWDED, CROWDED_STORMS, DAMAGED_AGAIN, DAMAGING, DRIFTING,
     EFFECTS, ERASING, GRAY, LAST_COPIES, LASTING, LEAPING, LEAPS_AND_RESTARTS, LOW_LIMITS, MANY_BAD_DISKS,
-    MORE_LASTING, ONE_WORKER, OVERLAPPING, POOLED, RESTORING, ROWS, SECOND_FAULTS, SLOW_LINKS, SPLITTING,
-    STRAINED, STREAMING, TAILING, UNREACHABLE, UPGRADING, simulate, simulate_all, simulate_lasting,
+    MORE_LASTING, ONE_WORKER, OVERLAPPING, POOLED, RESTORING, SECOND_FAULTS, SLOW_LINKS, SPLITTING, STRAINED,
+    STREAMING, TAILING, UNREACHABLE, UPGRADING, simulate, simulate_all, simulate_lasting,
 };
 
 /// Each of these once failed, but takes another course now and no longer meets its bug. Journal entry 188 names the
@@ -62,13 +62,15 @@ fn drawn_seeds_keep_every_promise_and_reach_every_rare_branch() {
         ERASING..ERASING + 40,
         SPLITTING..SPLITTING + 4,
         COLD..COLD + 20,
-        ROWS..ROWS + 20,
         LASTING..STAMPS_OVER_SLOW_LINKS,
         STAMPS_OVER_SLOW_LINKS + 1..VERY_SLOW_LINKS,
         VERY_SLOW_LINKS + 1..LASTING + 60,
     ]);
     assert!(campaign.failures.is_empty(), "{:#?}", campaign.failures);
     assert_eq!(campaign.coverage.missed(), [""; 0], "\n{}", campaign.coverage);
+    for branch in ["broker: rows", "simulator: checkpoints_compared"] {
+        assert!(campaign.coverage.count(branch) > 0, "{branch}");
+    }
 }
 
 #[test]
@@ -122,26 +124,6 @@ fn small_disks_lasting_faults_and_leaps_go_with_splits_and_a_bucket() {
         assert!(campaign.failures.is_empty(), "{:#?}", campaign.failures);
         assert!(campaign.coverage.count("broker: splits") > 0, "{family}");
         assert!(campaign.coverage.count("broker: cold_messages") > 0, "{family}");
-    }
-}
-
-#[test]
-fn seeds_with_rows_keep_every_promise() {
-    let families = [
-        (0, 48),
-        (CHANGING, 16),
-        (POOLED, 16),
-        (STREAMING, 16),
-        (DAMAGING, 16),
-        (LOW_LIMITS, 16),
-        (CROWDED, 8),
-        (SPLITTING, 16),
-        (COLD, 16),
-    ];
-    let campaign = simulate_all(&families.map(|(first, count)| ROWS + first..ROWS + first + count));
-    assert!(campaign.failures.is_empty(), "{:#?}", campaign.failures);
-    for branch in ["broker: rows", "simulator: checkpoints_compared"] {
-        assert!(campaign.coverage.count(branch) > 0, "{branch}");
     }
 }
 

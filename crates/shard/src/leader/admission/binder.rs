@@ -120,7 +120,8 @@ impl Binder {
             .extend(self.by_hash.extract_if(|_, handle| handle.part() == part).map(|(_, handle)| handle));
         // The lowest are used first, so that replicas' tables stay short.
         self.free.sort_unstable_by(|one, other| other.cmp(one));
-        cx.proposals.push(Command::Unbind(part), cx.now + cx.view.config.commit_delay);
+        // Nothing waits for it, so it goes with the stream's next send, and costs no sync or sector of its own.
+        cx.proposals.push(Command::Unbind(part), cx.now + PERIOD);
         if self.bound_parts == 0 {
             *self = Binder { has_inherited: true, ..Binder::default() };
         }
