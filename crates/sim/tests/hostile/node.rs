@@ -133,7 +133,8 @@ impl Node {
             now: Instant::ZERO + now,
             boot: None,
         };
-        let broker = runnel_engine::Node::start(start, std::mem::take(&mut disk.recovered)).unwrap();
+        let mut broker = runnel_engine::Node::start(start, std::mem::take(&mut disk.recovered)).unwrap();
+        broker.set_stamp(broker.cluster().stamp());
         let mut node = Node {
             broker,
             newest_token: 0,

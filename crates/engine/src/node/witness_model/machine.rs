@@ -102,6 +102,7 @@ impl Machine {
         let broker = Node::start(start, Recovered { mark: disk.mark, spaces: Vec::new(), log }).unwrap();
         let mut machine =
             Machine { notes: Notes(disk.notes.clone()), disk, broker, volume: None, unsynced: Vec::new() };
+        machine.broker.set_stamp(machine.broker.cluster().stamp());
         machine.broker.set_time(Instant::ZERO, WALL);
         machine.broker.view.clock.start_from(WALL, WALL, Instant::ZERO);
         machine.flush();
