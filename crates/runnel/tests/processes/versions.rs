@@ -70,7 +70,7 @@ async fn is_refused(rewrite: impl FnOnce(&Path), kept: &[&str], words: &[&str]) 
 
 fn set_format(folder: &Path, format: u32) {
     edit(&folder.join("identity"), |bytes| {
-        assert_eq!(bytes[4..8], 8u32.to_le_bytes());
+        assert_eq!(bytes[4..8], 9u32.to_le_bytes());
         bytes[4..8].copy_from_slice(&format.to_le_bytes());
         let length = bytes.len();
         seal(bytes, 4..length, 0);
@@ -85,7 +85,7 @@ async fn a_folder_of_an_earlier_format_is_refused() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_folder_of_a_later_format_is_refused() {
-    is_refused(|folder| set_format(folder, 9), &[""], &["has format 9", "reads format 5", "later release"])
+    is_refused(|folder| set_format(folder, 10), &[""], &["has format 10", "reads format 5", "later release"])
         .await;
 }
 

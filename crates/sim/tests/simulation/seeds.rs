@@ -170,18 +170,9 @@ const FAMILIES: [u64; 28] = [
 ];
 
 /// This seed has round trips of 796 ms, while one clock is 3,924 ms ahead.
-const READS_EARLY: u64 = MORE_LASTING + 1;
-
-/// A known issue. Journal 3985 tells of it.
 #[test]
-#[should_panic(expected = "a page starts before what was asked for")]
 fn a_read_since_a_time_begins_at_most_a_round_trip_early_beside_one_wrong_clock() {
-    simulate(READS_EARLY);
-}
-
-#[test]
-fn a_seed_whose_read_begins_early_keeps_every_promise_with_times_that_are_right_to_the_worst_clock() {
-    simulate_lasting(READS_EARLY, Some(Allowance::TimeError(Duration::from_millis(3_924))));
+    simulate(MORE_LASTING + 1);
 }
 
 #[test]
@@ -223,8 +214,7 @@ fn seeds_with_overlapping_faults_keep_every_promise() {
     let campaign = simulate_all(&[
         OVERLAPPING..OVERLAPPING + 24,
         CROWDED_STORMS..CROWDED_STORMS + 12,
-        MORE_LASTING..READS_EARLY,
-        READS_EARLY + 1..MORE_LASTING + 8,
+        MORE_LASTING..MORE_LASTING + 8,
         LEAPS_AND_RESTARTS..LEAPS_AND_RESTARTS + 24,
         DAMAGED_AGAIN..DAMAGED_AGAIN + 24,
         MANY_BAD_DISKS..MANY_BAD_DISKS + 24,
