@@ -321,7 +321,11 @@ class World:
 
 @pytest.mark.parametrize("seed", range(int(FIRST_SEED), int(END_SEED)))
 async def test_the_feed_agrees_with_what_users_saw(seed: int, node: Node, clean_loop: None) -> None:
-    world, began = World(node, seed), time.monotonic()
+    await play(World(node, seed))
+
+
+async def play(world: World) -> None:
+    node, began = world.node, time.monotonic()
     await world.connect()
     try:
         for number in range(STEPS):

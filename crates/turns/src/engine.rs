@@ -12,6 +12,7 @@ use futures_util::{FutureExt, StreamExt};
 use runnel_client_core::{
     CallId, Ending, HoldEvent, HoldId, Instant, Machine, MemberId, Output, Reply, TailEvent, TailId,
 };
+use runnel_proto::wire;
 
 use crate::io::{Answerer, Deliveries, Event, Io, Loan, Membership, Request};
 use crate::request::{self, Control};
@@ -207,7 +208,9 @@ impl Engine {
                 Ok(None) => return,
                 Err(error) => return state.update(|it| it.dismissal = Some(error)),
             };
-            let (name, deliveries) = (lent.channel.name().into(), Watched::default());
+            let name = String::from(lent.channel.name());
+            let conversation = state.with(|it| it.topic.clone()).map(|topic| (topic, name.clone()));
+            let deliveries = Watched::new(Deliveries { conversation, ..Deliveries::default() });
             self.loans.insert(id, deliveries.clone());
             self.take_deliveries(machine, now, id);
             state.update(|it| {
@@ -225,6 +228,11 @@ impl Engine {
                 if let HoldEvent::Message(message) = event {
                     deliveries.last = message.position;
                     deliveries.times.insert(message.position.seq, message.time);
+                    if let Some(key) = &deliveries.conversation {
+                        let runnel_client_core::Message { position, time, body, headers, .. } = message;
+                        let record = wire::Message { position: Some(position), time, body, headers };
+                        lock(&self.registry).memory.advance(key, &record, None);
+                    }
                 }
                 deliveries.lost = machine.lost(id).cloned();
             }

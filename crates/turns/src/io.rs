@@ -18,10 +18,13 @@ use runnel_proto::wire::{
 };
 use runnel_proto::{Code, Error, Position, ShardId};
 
+use crate::conversation::memory::Key;
 use crate::json::Object;
 use crate::patience::Patience;
 use crate::transcript::Moment;
 use crate::watched::{Watched, lock};
+
+const TIME_LASTS: Duration = Duration::from_secs(60);
 
 /// What the engine tells its host.
 #[derive(Debug)]
@@ -196,6 +199,12 @@ impl Io {
         time + now.saturating_duration_since(then).as_millis() as u64
     }
 
+    /// Whether an inspect has told the cluster's time so lately that the host's clock cannot have drifted far from it.
+    pub fn knows_time(&self) -> bool {
+        let Queues { now, cluster_time, .. } = *self.queues();
+        cluster_time.is_some_and(|(then, _)| now.saturating_duration_since(then) < TIME_LASTS)
+    }
+
     pub fn moment(&self) -> Moment {
         let lead = self.queues().lead;
         Moment { time: self.time(), lead, put_off: 0 }
@@ -314,8 +323,10 @@ impl Io {
         Ok(found)
     }
 
-    pub fn join(&self, pool: Pool) -> Member {
-        let member = Member { io: self.clone(), id: MemberId(self.new_number()), state: Watched::default() };
+    /// If the pool's channels are conversations, `topic` is theirs, and the client's memory gets the loans' records.
+    pub fn join(&self, pool: Pool, topic: Option<String>) -> Member {
+        let state = Watched::new(Membership { topic, ..Membership::default() });
+        let member = Member { io: self.clone(), id: MemberId(self.new_number()), state };
         self.request(Request::Join(member.id, pool, member.state.clone()));
         member
     }
@@ -360,6 +371,7 @@ impl Drop for Sleep {
 
 #[derive(Default)]
 pub struct Membership {
+    pub topic: Option<String>,
     pub loans: VecDeque<Loan>,
     pub dismissal: Option<Error>,
 }
@@ -383,9 +395,10 @@ impl Drop for Member {
     }
 }
 
-/// A loan's messages only tell that there are new records, so none is kept.
+/// A loan's messages tell its worker that there are new records. Only the client's memory keeps them.
 #[derive(Default)]
 pub struct Deliveries {
+    pub conversation: Option<Key>,
     pub last: Position,
     /// The time of each, by its `seq`.
     pub times: BTreeMap<u64, u64>,

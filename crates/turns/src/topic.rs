@@ -13,6 +13,7 @@ use runnel_proto::{Code, NEVER};
 use serde::Deserialize;
 
 use crate::conversation::Shared;
+use crate::conversation::memory::Memory;
 use crate::io::{Io, refused, unless};
 use crate::server::draft::Draft;
 use crate::server::metrics::Metrics;
@@ -29,6 +30,7 @@ pub struct Registry {
     /// The number of each conversation's latest write that has not ended, and what tells of its end.
     pub writes: BTreeMap<(String, String), (u64, oneshot::Receiver<()>)>,
     pub watched: BTreeMap<(String, String), Weak<Shared>>,
+    pub memory: Memory,
     pub suspects: Suspects,
     /// By topic, the `keep` of the server that has begun last.
     pub keep: BTreeMap<String, Option<u64>>,

@@ -17,7 +17,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use futures_channel::oneshot;
-use futures_util::future::{ok, ready, try_join_all};
+use futures_util::future::{OptionFuture, ok, ready, try_join_all};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use runnel_client_core::{ANY_GENERATION, Operation, Outcome};
 use runnel_proto::name::TURNS_INDEX;
@@ -28,7 +28,7 @@ use serde::{Deserialize, Serialize};
 
 use super::removal::delete_channel;
 use super::writes::MAX_RACES;
-use super::{Conversation, GONE, Want};
+use super::{Conversation, GONE, Want, memory};
 use crate::io::{outgoing, refused, unless};
 use crate::json::{Fields, Object, encode};
 use crate::patience::{Patience, is_setback};
@@ -138,11 +138,18 @@ impl Listing {
     }
 
     /// Writes it in the background, however long the index is out of reach. Gives what tells of the end.
-    pub fn keep_writing(self, topic: &Topic, name: &str) -> oneshot::Receiver<()> {
+    /// It writes nothing if `by_sender` says that the entry is stored.
+    pub fn keep_writing(
+        self,
+        topic: &Topic,
+        name: &str,
+        by_sender: Option<memory::Listed>,
+    ) -> oneshot::Receiver<()> {
         let (own, name, (done, listed)) = (in_background(topic), name.to_owned(), oneshot::channel());
         topic.io.spawn(async move {
             let mut pause = PATIENCE / 2;
-            while let Err(failure) = self.write(&own, &name).await {
+            let is_stored = OptionFuture::from(by_sender).await == Some(Ok(()));
+            while !is_stored && let Err(failure) = self.write(&own, &name).await {
                 tracing::warn!("could not list the conversation {name:?}: {failure}");
                 if !is_setback(&failure) {
                     break;
@@ -171,7 +178,13 @@ async fn unlist_if_gone(topic: &Topic, name: &str) -> Outcome<()> {
 }
 
 /// Lists a message for its sender, by default with the present time. `before` is what the sender had read.
-pub async fn touch(before: &Conversation, title: Position, time: Option<u64>) {
+/// `done` gets a value if that has left nothing for a worker to do.
+pub async fn touch(
+    before: &Conversation,
+    title: Position,
+    time: Option<u64>,
+    done: Option<oneshot::Sender<()>>,
+) {
     let Conversation { topic, name, transcript, .. } = before;
     let late = Listing { title, time: time.unwrap_or_else(|| topic.io.time()) };
     // An entry that came much later would give the message a wrong time.
@@ -179,11 +192,15 @@ pub async fn touch(before: &Conversation, title: Position, time: Option<u64>) {
     match add(&Topic { io, ..topic.clone() }, name, title, time).await {
         Ok(()) => {
             let (own, name) = (in_background(topic), name.clone());
-            topic.io.spawn(async move { _ = unlist_if_gone(&own, &name).await });
+            topic.io.spawn(async move {
+                if let (Ok(()), Some(done)) = (unlist_if_gone(&own, &name).await, done) {
+                    _ = done.send(());
+                }
+            });
         }
         // Its worker lists it too, but behind an unfinished turn that may take days.
         Err(failure) if is_setback(&failure) && transcript.current().is_some() => {
-            drop(late.keep_writing(topic, name))
+            drop(late.keep_writing(topic, name, None))
         }
         Err(_) => {}
     }
@@ -501,13 +518,15 @@ async fn look_up(topic: &Topic, folder: &str, leaf: &str, entry: &Entry) -> Outc
     Ok(Some(Listed { name, title, updated_at: time, cursor: format!("{time}-{seq}-{leaf}") }))
 }
 
+/// Says whether the conversation belongs in a list.
+pub async fn relist(topic: &Topic, name: &str) -> Outcome<bool> {
+    let conversation = Conversation::loaded(topic, name, Want::Last(1)).await?;
+    let Some(listing) = conversation.listing() else { return Ok(false) };
+    listing.write(topic, name).await.map(|()| true)
+}
+
 /// Lists every conversation whose name begins so, and counts them.
 pub async fn rebuild(topic: Topic, prefix: String) -> Outcome<usize> {
-    async fn relist(topic: &Topic, name: &str) -> Outcome<bool> {
-        let conversation = Conversation::loaded(topic, name, Want::Last(1)).await?;
-        let Some(listing) = conversation.listing() else { return Ok(false) };
-        listing.write(topic, name).await.map(|()| true)
-    }
     let channels = topic.io.channels(&topic.name, &prefix, false).await?;
     let names = channels.iter().filter_map(|channel| str::from_utf8(&channel.name).ok());
     let names: Vec<_> = names.filter(|name| name.contains('/') && check_conversation(name).is_ok()).collect();

@@ -18,9 +18,9 @@ use crate::topic::Topic;
 use crate::transcript::{CHECKPOINT_EVERY, Checkpoint, Hashes, Original, Transcript, Trim, Turn};
 
 /// A turn's message, start and end, and its share of the checkpoints.
-const RECORDS_PER_TURN: u64 = 4;
+pub(super) const RECORDS_PER_TURN: u64 = 4;
 /// So many records nearly always include a checkpoint.
-const TAIL: u64 = CHECKPOINT_EVERY + 2 * RECORDS_PER_TURN;
+pub(super) const TAIL: u64 = CHECKPOINT_EVERY + 2 * RECORDS_PER_TURN;
 /// A read that will stop before the conversation's end asks for this much at a time.
 pub const SHORT_PAGE_BYTES: u32 = 128 << 10;
 /// A conversation may be deleted or trimmed this often while one caller loads it.
@@ -46,6 +46,10 @@ pub(super) struct Archive {
 }
 
 impl Want {
+    pub(super) fn is_in(self, transcript: &Transcript) -> bool {
+        transcript.is_whole() || self.is_met(transcript)
+    }
+
     fn is_met(self, transcript: &Transcript) -> bool {
         match self {
             Want::All => false,
@@ -70,7 +74,7 @@ impl Conversation {
     }
 
     pub fn has(&self, want: Want) -> bool {
-        self.transcript.is_whole() || want.is_met(&self.transcript)
+        want.is_in(&self.transcript)
     }
 
     /// Replaces all that has been read. A conversation that does not exist is empty.
@@ -80,14 +84,14 @@ impl Conversation {
             (self.transcript, self.output_read, self.standing) = Default::default();
             let info = self.topic.io.inspect(self.channel()).await?;
             self.generation = info.generation;
-            match self.load_as_of(&info, want).await {
+            match self.recall_or_load(&info, want).await {
                 Err(failure) if GONE.contains(&failure.code()) && reloads < MAX_RELOADS => reloads += 1,
                 outcome => return outcome.map(|()| _ = self.note_standing(&info)),
             }
         }
     }
 
-    async fn load_as_of(&mut self, info: &ChannelInfo, want: Want) -> Outcome<()> {
+    pub(super) async fn load_as_of(&mut self, info: &ChannelInfo, want: Want) -> Outcome<()> {
         let Some(last) = info.last else { return Ok(()) };
         let first = info.first.unwrap_or(last.next()).seq;
         let is_before = |cursor: Cursor, seq| cursor.position.life != last.life || cursor.position.seq < seq;
@@ -262,8 +266,19 @@ impl Conversation {
 
     /// Whether any turn has this id, or had it before it was trimmed.
     pub(super) async fn has_id(&self, id: &str) -> Outcome<bool> {
-        Ok(self.transcript.knows(id)
-            || self.archives_before(u64::MAX).await?.iter().any(|it| it.ids.contains(id)))
+        let (transcript, generation) = (&self.transcript, self.generation);
+        if transcript.knows(id) {
+            return Ok(true);
+        }
+        if let Some(has_it) =
+            self.with_memory(|memory, key| memory.has_archived(key, transcript, generation, id))
+        {
+            return Ok(has_it);
+        }
+        let ids = Vec::from_iter(self.archives_before(u64::MAX).await?.into_iter().map(|it| it.ids));
+        let has_it = ids.iter().any(|it| it.contains(id));
+        self.with_memory(|memory, key| memory.note_archived(key, transcript, generation, ids));
+        Ok(has_it)
     }
 
     /// Whether an earlier turn has this one's id. Readers ignore only a recent id, and not every sender can look up the

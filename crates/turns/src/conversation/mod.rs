@@ -3,6 +3,8 @@
 mod cold;
 pub mod index;
 mod load;
+pub mod memory;
+mod recall;
 pub mod removal;
 mod title;
 mod view;
@@ -14,6 +16,7 @@ use std::sync::{Arc, Mutex, Weak};
 
 use futures_util::future::BoxFuture;
 pub use load::Want;
+pub use recall::PATIENCE as RECALL_PATIENCE;
 use runnel_client_core::{Channel, Outcome};
 use runnel_proto::limits::MAX_WAIT;
 use runnel_proto::wire::{Append, Appended, Follow, Followed, follow};
@@ -39,7 +42,7 @@ pub struct Conversation {
     pub name: String,
     pub transcript: Transcript,
     /// The generation in which the transcript's position was read. A follow from one that is undone is refused.
-    generation: u64,
+    pub generation: u64,
     output_read: Option<OutputRead>,
     standing: Standing,
     /// Those of its shard, at the latest inspect.
@@ -104,8 +107,17 @@ impl Conversation {
 
     /// Applies the records that the conversation has now.
     pub async fn catch_up(&mut self) -> Outcome<()> {
-        let page = self.follow(self.transcript.position, 0).await?;
-        self.read_on(page, 0, |_| false).await
+        let mut end = None;
+        while end.is_none_or(|end| self.transcript.position < end) {
+            let page = self.follow(self.transcript.position, 0).await?;
+            end.get_or_insert(page.end.unwrap_or_default());
+            self.pass_on(&page);
+            self.generation = page.generation;
+            for message in &page.messages {
+                self.transcript.apply(message).into_iter().for_each(|seq| self.share(seq));
+            }
+        }
+        Ok(())
     }
 
     /// Applies a page, and further ones until the end that it gives, or until `is_done`.

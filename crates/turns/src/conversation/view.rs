@@ -20,7 +20,7 @@ use crate::transcript::{Moment, Part, Reason, Status, Turn};
 #[derive(Clone, Copy, PartialEq, Deserialize)]
 #[serde(try_from = "String")]
 pub struct Cursor {
-    generation: u64,
+    pub generation: u64,
     pub position: Position,
 }
 

@@ -307,6 +307,7 @@ impl Watcher {
             }
             self.enter_life().await;
         }
+        self.conversation.pass_on(page);
         self.conversation.generation = page.generation;
         for message in &page.messages {
             if self.conversation.transcript.output.is_some()

@@ -11,7 +11,7 @@ use runnel_client_core::{Failure, Outcome};
 use runnel_proto::name::{DEFAULT, PRIVATE_HEADER, is_private_header};
 use runnel_proto::wire::append::Mode;
 use runnel_proto::wire::appended::Verdict;
-use runnel_proto::wire::{Append, ChannelInfo, Effects, Header, Producer, Send, Wake, effects};
+use runnel_proto::wire::{Append, Appended, ChannelInfo, Effects, Header, Producer, Send, Wake, effects};
 use runnel_proto::{Code, Position};
 use serde::Deserialize;
 use serde_json::Value;
@@ -172,6 +172,40 @@ impl Message {
         fits && (self.is_id_new || may_repeat) && !matches!(self.parent, Some([Some(_)]))
     }
 
+    /// Senders that have read the same last checked message are one producer in one epoch, so only one of them gets in.
+    /// That keeps the limit on the size. With `is_strict`, any other record keeps it out too. Gives nothing if it is kept out.
+    async fn append_checked(
+        &self,
+        conversation: &Conversation,
+        is_strict: bool,
+    ) -> Outcome<Option<Appended>> {
+        let Transcript { position, ref summary, .. } = conversation.transcript;
+        let (id, epoch) = (format!("send-{}", position.life).into(), summary.last_checked);
+        let append = Append {
+            producer: (position.life != 0).then_some(Producer { id, epoch, seq: 0 }),
+            expected_last: is_strict.then_some(position),
+            ..self.to_append(conversation, true)
+        };
+        conversation.with_memory(|memory, key| memory.note_send(key, position.next()));
+        let appended = unless(&[Code::WrongPosition, Code::StaleEpoch], conversation.append(append).await)?;
+        Ok(appended.filter(|it| it.verdict() != Verdict::Repeated))
+    }
+
+    /// Tries once without a load. Only the append confirms what is remembered, so that can let a message in, but never keep it out.
+    async fn append_from_memory(&self, conversation: &mut Conversation) -> Outcome<Option<Appended>> {
+        // Only an inspect says whether an unfinished turn has been skipped.
+        let may_try = conversation.recall_for_send().await
+            && (self.when_busy == WhenBusy::Queue || conversation.transcript.current().is_none());
+        if !may_try || !self.check(conversation).await.unwrap_or(false) {
+            return Ok(None);
+        }
+        match self.append_checked(conversation, true).await {
+            // A load may show that the message is there already.
+            Err(Failure::Refused(error)) if !error.is_transient() => Ok(None),
+            outcome => outcome,
+        }
+    }
+
     /// Says whether the message has yet to be stored.
     async fn check(&self, conversation: &Conversation) -> Outcome<bool> {
         let Conversation { topic, name, transcript, standing, .. } = conversation;
@@ -249,7 +283,8 @@ pub async fn send(topic: Topic, message: Message) -> Outcome<()> {
     let racing = MAX_RACING.min(topic.io.deadline().saturating_duration_since(topic.io.now()).mul_f32(0.9));
     let (deadline, mut races) = (topic.io.now() + racing, 0);
     let mut room_patience = Some(ROOM_PATIENCE.min(racing / 2));
-    let (stored, time) = loop {
+    let mut appended = message.append_from_memory(&mut conversation).await?;
+    while appended.is_none() {
         if races > MAX_RACES && topic.io.now() > deadline {
             let why = format!(
                 "other records keep getting into the conversation {:?} first; try again",
@@ -274,8 +309,13 @@ pub async fn send(topic: Topic, message: Message) -> Outcome<()> {
             drop(ticket);
             if loaded.is_some() {
                 // The earliest position leaves the title as it is.
-                index::touch(&conversation, Position::new(appended.end.unwrap_or_default().life, 0), None)
-                    .await;
+                index::touch(
+                    &conversation,
+                    Position::new(appended.end.unwrap_or_default().life, 0),
+                    None,
+                    None,
+                )
+                .await;
             }
             return Ok(());
         }
@@ -293,26 +333,27 @@ pub async fn send(topic: Topic, message: Message) -> Outcome<()> {
         }
         match unless(GONE, checked)? {
             None => continue,
-            Some(false) => break (position, Some(conversation.listing().map_or(0, |it| it.time))),
+            Some(false) => break,
             Some(true) => {}
         }
-        // Senders that have read the same last checked message are one producer in one epoch, so only one of them
-        // gets in. That keeps the limit on the size, but any new turn must refuse a `reject`.
-        let (id, epoch) =
-            (format!("send-{}", position.life).into(), conversation.transcript.summary.last_checked);
+        // Any new turn must refuse a `reject`.
         let is_strict = races <= MAX_RACES || message.when_busy == WhenBusy::Reject || position.life == 0;
-        let append = Append {
-            producer: (position.life != 0).then_some(Producer { id, epoch, seq: 0 }),
-            expected_last: is_strict.then_some(position),
-            ..message.to_append(&conversation, true)
-        };
-        let appended = unless(&[Code::WrongPosition, Code::StaleEpoch], conversation.append(append).await)?;
-        if let Some(appended) = appended.filter(|it| it.verdict() != Verdict::Repeated) {
-            break (appended.end.unwrap_or_default(), None);
+        appended = message.append_checked(&conversation, is_strict).await?;
+    }
+    drop(ticket);
+    let (stored, time, done) = match appended {
+        Some(Appended { end, generation, .. }) => {
+            let end = end.unwrap_or_default();
+            // Otherwise it may have missed a title.
+            let has_read_all = end.seq == conversation.transcript.position.seq + 1;
+            let note = || conversation.with_memory(|memory, key| memory.note_listing(key, end, generation));
+            (end, None, has_read_all.then(note))
+        }
+        None => {
+            (conversation.transcript.position, Some(conversation.listing().map_or(0, |it| it.time)), None)
         }
     };
-    drop(ticket);
-    index::touch(&conversation, conversation.title_position().unwrap_or(stored), time).await;
+    index::touch(&conversation, conversation.title_position().unwrap_or(stored), time, done).await;
     Ok(())
 }
 

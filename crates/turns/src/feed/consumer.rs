@@ -62,7 +62,7 @@ pub async fn consume(topic: Topic, call: u64, control: Watched<Control>, request
     }
     // A loan only says whose channel it is. With a longer turn it would be pushed the whole backlog for each batch.
     let pool = Pool::new().in_topic(feed.clone()).for_group(group).room(CHANNELS).turn(1);
-    let member = io.join(pool.deadline(DEADLINE));
+    let member = io.join(pool.deadline(DEADLINE), None);
     let mut consumer = Consumer { io: io.clone(), feed, member, loans: Vec::new(), extended_at: io.now() };
     let pulled = || control.until(|it| std::mem::take(&mut it.is_pulled).then_some(()));
     let linger = Duration::from_millis(linger.into());

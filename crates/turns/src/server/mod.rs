@@ -61,7 +61,7 @@ pub async fn serve(topic: Topic, call: u64, control: Watched<Control>, settings:
     lock(&server.topic.registry).keep.insert(name.clone(), server.settings.keep);
     // A loan must deliver a stop, however many records come before it.
     let pool = Pool::new().in_topic(name.clone()).room(server.settings.concurrency).turn(u32::MAX);
-    let member = io.join(pool.deadline(server.deadline()).keeping_alive());
+    let member = io.join(pool.deadline(server.deadline()).keeping_alive(), Some(name.clone()));
     let mut workers = FuturesUnordered::new();
     let taking = poll_fn(|context| {
         if let Poll::Ready(limit) = control.until(|control| control.drain).poll_unpin(context) {

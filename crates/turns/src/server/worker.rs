@@ -6,6 +6,7 @@
 //! The committed position stays just before the message of the oldest unfinished turn. So the pool lends a
 //! conversation exactly while it has work, and the first unread message is always the one being answered.
 
+use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 use std::future::poll_fn;
 use std::sync::Mutex;
@@ -13,7 +14,7 @@ use std::task::Poll;
 use std::time::Duration;
 
 use futures_channel::oneshot;
-use futures_util::future::OptionFuture;
+use futures_util::future::{BoxFuture, OptionFuture, join, ready};
 use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt};
 use runnel_client_core::{Failure, HoldOperation, Instant, Outcome, Suspension};
@@ -29,14 +30,14 @@ use super::pieces::Pieces;
 use super::suspects::Suspicion;
 use super::{Server, outputs};
 use crate::conversation::writes::MAX_RACES;
-use crate::conversation::{Conversation, Want, index, removal};
+use crate::conversation::{Conversation, RECALL_PATIENCE, Want, index, removal};
 use crate::feed::Feed;
 use crate::gaps::Since;
 use crate::io::{Event, Loan, outgoing, race, refused, unless};
 use crate::json::Object;
 use crate::patience::{Patience, is_setback};
 use crate::topic::Topic;
-use crate::transcript::{Answer, CHECKPOINT_EVERY, Mark, Moment, Status, Turn, Usage};
+use crate::transcript::{Answer, CHECKPOINT_EVERY, Mark, Moment, Status, Transcript, Turn, Usage};
 use crate::watched::lock;
 
 /// These errors mean that the turn has passed to another worker, or that a shard was out of reach. They are not the
@@ -126,6 +127,8 @@ pub(super) struct Worker<'a> {
     is_exact: bool,
     /// The `seq` of the last turn that this worker has reported to the feed.
     reported: u64,
+    /// Whether the transcript is from the client's memory, and the broker has yet to confirm it.
+    is_unconfirmed: bool,
 }
 
 pub(super) async fn run(server: &Server, loan: Loan) {
@@ -147,6 +150,7 @@ pub(super) async fn run(server: &Server, loan: Loan) {
         has_recorded_answer: false,
         is_exact: false,
         reported: 0,
+        is_unconfirmed: false,
     };
     let outcome = race(worker.work(), pulse.keep_beating()).await;
     worker.wind_up().await;
@@ -185,17 +189,13 @@ impl Worker<'_> {
         }
         self.max_record_bytes = topic.max_record_bytes().await?;
         self.is_exact = Feed::of(topic).await?.is_some();
-        self.conversation.load(Want::Ancestors(self.server.settings.history.unwrap_or(0))).await?;
-        if self.conversation.transcript.position.life != self.committed.life {
-            return Err(refused(Code::LoanEnded, "the conversation has been deleted"));
-        }
-        // The sender that has asked for room waits for the commit.
-        if self.conversation.transcript.full_seq > self.committed.seq {
-            trim(topic, name, self.server.settings.keep).await;
+        let started = self.start_from_memory().await?;
+        if started.is_none() {
+            self.load().await?;
         }
         // A sender lists its message only if it may, if it lives, and if the index is in reach.
         let transcript = &self.conversation.transcript;
-        let latest = transcript.turns.keys().fold(transcript.summary.title_seq, |one, &other| one.max(other));
+        let latest = transcript.turns.keys().last().map_or(0, |&seq| seq).max(transcript.summary.title_seq);
         let listing = self.conversation.listing();
         let mut listed = if latest > self.committed.seq { self.list() } else { None };
         if listed.is_some() {
@@ -204,22 +204,68 @@ impl Worker<'_> {
                 (topic.clone(), name.clone(), previous.map_or(0, |(_, it)| it.created_at));
             topic.io.spawn(async move { _ = index::compact_if_old(&own, &name, previous).await });
         }
-        if let Some(turn) = self.start().await? {
-            self.answer(&turn).await?;
+        let started = if started.is_some() { started } else { self.start().await? };
+        if let Some(turn) = &started {
+            self.answer(turn).await?;
             self.wind_up().await;
         }
-        let caught_up = self.conversation.catch_up().await;
+        // A record that it has not heard of stays uncommitted, and so brings another loan.
+        let Transcript { position, .. } = self.conversation.transcript;
+        let is_idle = self.conversation.transcript.current().is_none()
+            && self.loan.deliveries.with(|it| it.last <= position);
+        let caught_up = if is_idle { Ok(()) } else { self.conversation.catch_up().await };
         if caught_up.is_ok() && self.conversation.listing() != listing {
             listed = self.list();
         }
-        self.release_outputs(listed).await;
-        caught_up?;
-        self.checkpoint().await?;
-        self.commit_and_suspend().await
+        let release = self.prepare_release(listed).await;
+        let commit = async {
+            caught_up?;
+            self.checkpoint().await?;
+            self.commit_and_suspend().await
+        };
+        join(release, commit).await.1
     }
 
-    /// The conversation's next turn does not wait long for an index that is out of reach.
-    async fn release_outputs(&self, mut listed: Option<oneshot::Receiver<()>>) {
+    async fn load(&mut self) -> Outcome<()> {
+        let Server { topic, settings, .. } = self.server;
+        self.conversation.load(Want::Ancestors(settings.history.unwrap_or(0))).await?;
+        if self.conversation.transcript.position.life != self.committed.life {
+            return Err(refused(Code::LoanEnded, "the conversation has been deleted"));
+        }
+        // The sender that has asked for room waits for the commit.
+        if self.conversation.transcript.full_seq > self.committed.seq {
+            trim(topic, &self.loan.name, settings.keep).await;
+        }
+        Ok(())
+    }
+
+    /// Starts a turn without a load, if its message is the loan's only record, and the client remembers what came before.
+    /// Nothing has to be committed, closed or looked up then. So the `start` is the first act that depends on what is
+    /// remembered, and its conditions have the broker confirm that.
+    async fn start_from_memory(&mut self) -> Outcome<Option<Turn>> {
+        let (topic, message, token) = (&self.server.topic, self.committed.next(), self.token());
+        if self.failures() > 0 || !topic.io.knows_time() {
+            return Ok(None);
+        }
+        topic.io.within(RECALL_PATIENCE, self.loan.news_after(self.committed)).await.transpose()?;
+        let is_plain = |it: &Transcript| {
+            let is_new = |turn: &Turn| turn.seq == message.seq && turn.attempt == 0 && turn.is_checked;
+            it.position == message && it.summary.epoch <= token && it.current().is_some_and(is_new)
+        };
+        if !self.conversation.recall(|entry| is_plain(&entry.transcript).then(|| entry.transcript.clone())) {
+            return Ok(None);
+        }
+        self.is_unconfirmed = true;
+        let started = self.start().await;
+        if std::mem::take(&mut self.is_unconfirmed) && started.is_err() {
+            let (own, name) = (topic.clone(), self.loan.name.clone());
+            topic.io.spawn(async move { _ = index::relist(&own, &name).await });
+        }
+        started
+    }
+
+    /// Gives the work that releases the outputs. The conversation's next turn does not wait long for an index that is out of reach.
+    async fn prepare_release(&self, mut listed: Option<oneshot::Receiver<()>>) -> BoxFuture<'static, ()> {
         let (topic, io) = (&self.server.topic, self.loan.io.clone());
         // Without a record of this worker's, its own output has no chunks.
         let unneeded =
@@ -232,15 +278,16 @@ impl Worker<'_> {
                 outputs::release(&io, output, last).await;
             }
         };
-        let Some(listed) = listed.filter(|_| !is_listed) else { return release.await };
+        let Some(listed) = listed.filter(|_| !is_listed) else { return release.boxed() };
         // A server that is draining waits for its workers, and for nothing in the background.
         let Some((reminder, last)) = outputs::create_reminder(topic, &self.loan.name, self.token()).await
         else {
-            return topic.io.spawn(listed.then(|_| release));
+            topic.io.spawn(listed.then(|_| release));
+            return ready(()).boxed();
         };
-        release.await;
         let io = topic.io.clone();
         topic.io.spawn(listed.then(move |_| async move { outputs::release(&io, reminder, last).await }));
+        release.boxed()
     }
 
     async fn wind_up(&mut self) {
@@ -250,7 +297,15 @@ impl Worker<'_> {
     }
 
     fn list(&self) -> Option<oneshot::Receiver<()>> {
-        Some(self.conversation.listing()?.keep_writing(&self.server.topic, &self.loan.name))
+        let (conversation, listing) = (&self.conversation, self.conversation.listing()?);
+        // A sender's entry has the title of its moment.
+        let latest =
+            conversation.transcript.turns.values().next_back().filter(|it| it.seq >= listing.title.seq);
+        let by_sender = latest.map(|turn| conversation.cursor(turn)).and_then(|message| {
+            conversation
+                .with_memory(|memory, key| memory.listing_of(key, message.position, message.generation))
+        });
+        Some(listing.keep_writing(&self.server.topic, &self.loan.name, by_sender))
     }
 
     /// The present, for the current turn.
@@ -310,7 +365,9 @@ impl Worker<'_> {
                     if self.suspicion.is_none() {
                         self.suspicion = Some(Suspicion::admit(self.server, name, &turn, self.failures()));
                     }
-                    self.outputs.insert(token, outputs::create(topic, topic.output(name, token)).await?);
+                    if let Entry::Vacant(own) = self.outputs.entry(token) {
+                        own.insert(outputs::create(topic, topic.output(name, token)).await?);
+                    }
                     let record = Object::of_type("start").with("id", &turn.id).with("epoch", token);
                     let record =
                         record.with_flag("defers", self.conversation.transcript.summary.has_archived());
@@ -341,6 +398,9 @@ impl Worker<'_> {
                     Some(started) if started.halt.is_some() => continue,
                     started => return Ok(started.cloned()),
                 }
+            }
+            if self.is_unconfirmed {
+                return Ok(None);
             }
             if self.next_seq > 0 {
                 // The turn's message has been committed, so the loan has ended.
@@ -436,7 +496,7 @@ impl Worker<'_> {
     pub(super) fn fenced(&self, append: Append) -> Append {
         let producer = Some(Producer { id: LOAN_PRODUCER.into(), epoch: self.token(), seq: self.next_seq });
         // A loan ends with its generation.
-        let expected_generation = Some(runnel_client_core::ANY_GENERATION);
+        let expected_generation = (!self.is_unconfirmed).then_some(runnel_client_core::ANY_GENERATION);
         Append { mode: Mode::Existing.into(), producer, expected_generation, ..append }
     }
 
@@ -447,6 +507,7 @@ impl Worker<'_> {
             Some(_) => self.loan.io.append_patiently(self.conversation.channel(), append).await?,
             None => self.conversation.append(append).await?,
         };
+        (self.conversation.generation, self.is_unconfirmed) = (appended.generation, false);
         self.next_seq += 1;
         Ok(appended.end.unwrap_or_default())
     }
@@ -537,7 +598,7 @@ impl Worker<'_> {
 
     /// No other worker will come for a deleted conversation's outputs.
     async fn release_if_deleted(&self) {
-        let (topic, life) = (&self.server.topic, self.conversation.transcript.position.life);
+        let (topic, life) = (&self.server.topic, self.committed.life);
         let info = topic.io.inspect(self.conversation.channel()).await;
         if info.is_ok_and(|info| info.last.is_none_or(|last| last.life != life)) {
             for &epoch in self.outputs.keys() {

@@ -40,7 +40,7 @@ const UNFINISHED_BYTES: u64 = 16 << 10;
 const TITLE_CHARACTERS: usize = 80;
 
 /// The state of one conversation, as of `position`.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Transcript {
     /// The last record that has been applied. It stays 0-0 while the conversation does not exist.
     pub position: Position,
@@ -53,6 +53,8 @@ pub struct Transcript {
     pub skips: BTreeMap<u64, u64>,
     /// The `seq` of the latest record with which a sender has asked for room.
     pub full_seq: u64,
+    /// Whether it was read without the right to see a step's result.
+    pub lacks_results: bool,
     /// The records up to this one have not been read.
     omitted: u64,
     /// Whether no checkpoint has made up for those.
@@ -150,6 +152,34 @@ impl Transcript {
             .size
             .saturating_sub(self.summary.trim.map_or(0, |trim| trim.size))
             .saturating_add(unfinished)
+    }
+
+    /// About how much memory it takes itself, with the ids of all its turns.
+    pub fn bytes(&self) -> usize {
+        let of_turn = |turn: &Arc<Turn>| {
+            let values = turn.steps.values().chain(turn.replies.values()).chain([&turn.content]);
+            2 * turn::TURN_BYTES + turn.answer.bytes() + values.map(|it| it.get().len()).sum::<usize>()
+        };
+        8 * self.summary.count.min(1 << 24) as usize + self.turns.values().map(of_turn).sum::<usize>()
+    }
+
+    /// About how much a record adds to [`Transcript::bytes`].
+    pub fn bytes_of(message: &Message) -> usize {
+        turn::TURN_BYTES + runnel_proto::limits::message_bytes(&message.body, &message.headers)
+    }
+
+    /// A copy with only the turns from the oldest unfinished one on, which is enough to check a message.
+    pub fn for_sender(&self) -> Transcript {
+        let oldest = self.current().map_or(self.position.seq + 1, |turn| turn.seq);
+        Transcript {
+            position: self.position,
+            summary: self.summary.clone(),
+            turns: self.turns.range(oldest..).map(|(&seq, turn)| (seq, turn.clone())).collect(),
+            omitted: oldest - 1,
+            unfinished: self.unfinished.clone(),
+            unfinished_ids: self.unfinished_ids.clone(),
+            ..Transcript::default()
+        }
     }
 
     /// The most that [`Transcript::size`] can be for so many records with so many bytes. A JSON value takes at least two.
@@ -258,6 +288,7 @@ impl Transcript {
                 Some(self.turn_mut(current?)).filter(is_running)?.note_step(record.get("name")?, false);
             }
             "step" => {
+                self.lacks_results |= id.is_none();
                 let turn = Some(self.turn_mut(current?)).filter(|turn| turn.status == Status::Running)?;
                 turn.steps.entry(record.get("name")?).or_insert(record.get("result")?);
                 turn.note_step(record.get("name")?, true);
