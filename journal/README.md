@@ -362,3 +362,4 @@ When you add an entry, add one line for it to the list where it belongs.
 - [3990](3990-why-a-read-began-early.md) Most clocks within their bounds refute a leap, also over slow links and under a leader whose clock is ahead.
 - [3995](3995-the-peak-and-the-groundwork-of-rows.md) The balance: what the work on the peak, rows and follows gave, and what is open.
 - [4150](4150-a-short-turn.md) A client remembers its conversations, and the broker confirms each use, so a turn makes 13 calls.
+- [4151](4151-an-outbox-for-the-feed.md) Events that the feed refuses wait among the outputs, and turns go on.

@@ -72,6 +72,11 @@ async def is_consumed(client: runnel.Client, topic: str, group: str = "billing")
     return not [it async for it in client.channels(topic=f"{topic}.feed", group=group, unread=True)]
 
 
+async def close_outboxes(client: runnel.Client, topic: str) -> None:
+    for number in range(64):
+        await client.append(f".feed-{number}", close=True, topic=f"{topic}.output")
+
+
 async def test_every_kind_of_end_is_reported_as_readers_see_it_and_without_text(
     turns: Turns, store: Store, spawn: Spawn
 ) -> None:
@@ -258,6 +263,7 @@ async def test_a_feed_that_refuses_events_loses_none_and_parks_no_turn(
     client: runnel.Client, topic: str, turns: Turns, store: Store, spawn: Spawn
 ) -> None:
     await client.admin.set_topic(f"{topic}.feed", max_message_bytes=10)
+    await close_outboxes(client, topic)
     spawn(turns.serve(answer))
     await turns.send("c", "?")
     await turns.send("c", "?")
@@ -351,6 +357,7 @@ async def test_no_checkpoint_hides_a_turn_whose_report_has_failed(
             yield await turn.step(str(number), str)
 
     await client.admin.set_topic(f"{topic}.feed", max_message_bytes=10)
+    await close_outboxes(client, topic)
     spawn(turns.serve(take_many_steps))
     await turns.send("c", "?")
     await until(lambda: "takes no event" in caplog.text)
@@ -483,7 +490,6 @@ async def test_the_deletion_of_a_conversation_without_its_start_reports_its_turn
     assert ends == [("posted", "failed" if is_skipped else "stopped")] and store.of_type("deleted")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a report comes before the commit")
 async def test_a_feed_that_refuses_events_delays_no_turn(
     client: runnel.Client, topic: str, turns: Turns, spawn: Spawn, caplog: pytest.LogCaptureFixture
 ) -> None:
@@ -494,3 +500,37 @@ async def test_a_feed_that_refuses_events_delays_no_turn(
     spawn(turns.serve(answer))
     await until(lambda: caplog.text.count("takes no event") > 2)
     assert await statuses(turns) == ["completed", "completed"]
+
+
+@pytest.mark.parametrize("is_server_lost", [False, True])
+async def test_refused_events_outlast_their_conversation_and_their_server(
+    is_server_lost: bool,
+    cluster: Cluster,
+    client: runnel.Client,
+    topic: str,
+    turns: Turns,
+    store: Store,
+    spawn: Spawn,
+) -> None:
+    async def has_expired() -> bool:
+        return not (await client.inspect("c", topic=topic)).exists
+
+    async def has_no_outputs() -> bool:
+        return not [it async for it in client.channels(topic=f"{topic}.output")]
+
+    await client.admin.set_topic(f"{topic}.feed", max_message_bytes=10)
+    async with cluster.client() as server:
+        await server.admin.describe()
+        spawn(Turns(server, topic).serve(answer))
+        ids = [await turns.send("c", "?") for _ in range(70)]
+        await reaches(turns, *["completed"] * 70)
+        await client.admin.set_topic(topic, idle=0.3)
+        await until(has_expired)
+        if is_server_lost:
+            await server.close()
+        assert not store.all
+        await client.admin.set_topic(f"{topic}.feed", max_message_bytes=10_000)
+        if is_server_lost:
+            spawn(turns.serve(answer))
+        assert [it["id"] for it in await store.gets(70)] == ids
+        await until(has_no_outputs)

@@ -279,8 +279,10 @@ class World:
         async def is_quiet() -> bool:
             for name in NAMES:
                 await self.ops.stop(name)
-            for topic, group in (("turns", "default"), ("turns.feed", "billing")):
-                if [it async for it in self.clients[0].channels(topic=topic, group=group, unread=True)]:
+            for topic, prefix in (("turns", ""), ("turns.output", ".feed-"), ("turns.feed", "")):
+                group = "billing" if topic == "turns.feed" else "default"
+                unread = self.clients[0].channels(prefix=prefix, topic=topic, group=group, unread=True)
+                if [it async for it in unread]:
                     return False
             return True
 

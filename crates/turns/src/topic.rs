@@ -34,6 +34,8 @@ pub struct Registry {
     pub suspects: Suspects,
     /// By topic, the `keep` of the server that has begun last.
     pub keep: BTreeMap<String, Option<u64>>,
+    /// The outboxes that are being emptied, by topic and number, and whether each has got more since it was last read.
+    pub outboxes: BTreeMap<(String, u64), bool>,
     /// By topic.
     metrics: BTreeMap<String, Metrics>,
 }
@@ -77,6 +79,13 @@ pub fn check_label(what: &str, label: &str) -> Outcome<()> {
 impl Topic {
     pub fn new(io: Io, registry: Arc<Mutex<Registry>>, name: String, max_bytes: u64) -> Topic {
         Topic { io, registry, outputs: format!("{name}.output"), name, max_bytes }
+    }
+
+    /// A handle for work that outlasts its call.
+    pub fn in_background(&self) -> Topic {
+        let mut own = self.clone();
+        own.io.shared_deadline = None;
+        own
     }
 
     pub fn with_metrics<T>(&self, act: impl FnOnce(&mut Metrics) -> T) -> T {

@@ -145,7 +145,7 @@ impl Listing {
         name: &str,
         by_sender: Option<memory::Listed>,
     ) -> oneshot::Receiver<()> {
-        let (own, name, (done, listed)) = (in_background(topic), name.to_owned(), oneshot::channel());
+        let (own, name, (done, listed)) = (topic.in_background(), name.to_owned(), oneshot::channel());
         topic.io.spawn(async move {
             let mut pause = PATIENCE / 2;
             let is_stored = OptionFuture::from(by_sender).await == Some(Ok(()));
@@ -166,13 +166,6 @@ impl Listing {
     }
 }
 
-/// A handle for work that outlasts its call.
-fn in_background(topic: &Topic) -> Topic {
-    let mut own = topic.clone();
-    own.io.shared_deadline = None;
-    own
-}
-
 async fn unlist_if_gone(topic: &Topic, name: &str) -> Outcome<()> {
     if !name.contains('/') || exists(topic, name).await? { Ok(()) } else { unlist(topic, name).await }
 }
@@ -191,7 +184,7 @@ pub async fn touch(
     let io = topic.io.ending_by(topic.io.deadline().min(topic.io.now() + PATIENCE));
     match add(&Topic { io, ..topic.clone() }, name, title, time).await {
         Ok(()) => {
-            let (own, name) = (in_background(topic), name.clone());
+            let (own, name) = (topic.in_background(), name.clone());
             topic.io.spawn(async move {
                 if let (Ok(()), Some(done)) = (unlist_if_gone(&own, &name).await, done) {
                     _ = done.send(());
@@ -215,7 +208,7 @@ async fn add(topic: &Topic, name: &str, title: Position, time: Option<u64>) -> O
 async fn append(topic: &Topic, folder: &str, append: Append) -> Outcome<()> {
     let seq = topic.io.append(topic.channel(&index_of(folder)), append).await?.end.unwrap_or_default().seq;
     if seq.is_multiple_of(COMPACT_EVERY) {
-        let (own, folder) = (in_background(topic), folder.to_owned());
+        let (own, folder) = (topic.in_background(), folder.to_owned());
         topic.io.spawn(async move {
             if let Ok(info) = own.io.inspect(own.channel(&index_of(&folder))).await
                 && (seq / COMPACT_EVERY)
@@ -296,7 +289,7 @@ async fn complete(topic: &Topic, folder: &str, index: &mut Index) -> Outcome<()>
         index.note(leaf.clone(), listing.title, (listing.time, 0));
     }
     if !index.entries.is_empty() {
-        let (own, folder, end) = (in_background(topic), folder.to_owned(), index.end);
+        let (own, folder, end) = (topic.in_background(), folder.to_owned(), index.end);
         // If this fails, the next list asks the shards again.
         topic.io.spawn(async move { _ = store_completion(&own, &folder, end, missing).await });
     }
@@ -347,7 +340,7 @@ pub async fn unlist(topic: &Topic, name: &str) -> Outcome<()> {
 
 /// The next compaction makes up for one that fails.
 fn compact_later(topic: &Topic, folder: &str, gone: BTreeSet<String>) {
-    let (own, folder) = (in_background(topic), folder.to_owned());
+    let (own, folder) = (topic.in_background(), folder.to_owned());
     topic.io.spawn(async move { _ = compact(&own, &folder, gone).await });
 }
 

@@ -124,7 +124,11 @@ async fn unreported_part(topic: &Topic, name: &str) -> Outcome<Conversation> {
     }
 }
 
-async fn with_lease(io: &Io, channel: &Channel, work: impl AsyncFnOnce(Held) -> Outcome<()>) -> Outcome<()> {
+pub(super) async fn with_lease(
+    io: &Io,
+    channel: &Channel,
+    work: impl AsyncFnOnce(Held) -> Outcome<()>,
+) -> Outcome<()> {
     let Reply::Leased(held) = io.call(Operation::Lease(channel.clone(), LEASE)).await? else {
         return Err(Failure::unfitting_answer());
     };
@@ -136,7 +140,7 @@ async fn with_lease(io: &Io, channel: &Channel, work: impl AsyncFnOnce(Held) -> 
     outcome
 }
 
-async fn commit(io: &Io, channel: &Channel, held: &Held, last: Position) -> Outcome<()> {
+pub(super) async fn commit(io: &Io, channel: &Channel, held: &Held, last: Position) -> Outcome<()> {
     let commit = LeaseOperation::Hold(HoldOperation::Commit(last));
     io.call(Operation::Leased(channel.clone(), Token(held.token), commit)).await.map(drop)
 }

@@ -12,11 +12,13 @@
 //! | Module | Job |
 //! |---|---|
 //! | `report` | Makes events, and stores them |
+//! | `outbox` | Keeps a worker's events while the feed refuses them |
 //! | `deletion` | Deletes a conversation once all its turns have ended and been reported |
 //! | `consumer` | Gives a group's events to a host in batches |
 
 pub mod consumer;
 pub mod deletion;
+pub mod outbox;
 mod report;
 
 pub use report::Feed;

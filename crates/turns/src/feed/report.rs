@@ -3,11 +3,11 @@
 use std::time::Duration;
 
 use runnel_client_core::{Channel, Operation, Outcome};
-use runnel_proto::wire::Append;
+use runnel_proto::wire::{Append, Send};
 use runnel_proto::{Code, Position};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
 
-use super::{CHANNELS, find, name_of};
+use super::{CHANNELS, find, name_of, outbox};
 use crate::conversation::Conversation;
 use crate::io::{outgoing, refused};
 use crate::json::{Object, encode};
@@ -16,23 +16,29 @@ use crate::topic::Topic;
 use crate::transcript::Turn;
 
 /// So many events fit in one append, however long their names and their usage are.
-const EVENTS_AT_ONCE: usize = 64;
-/// A conversation's next turn waits for its report. So a channel whose shard does not answer is left for another after
-/// this long, so many times.
-const PATIENCE: Duration = Duration::from_secs(1);
+pub(super) const EVENTS_AT_ONCE: usize = 64;
+/// A conversation's next turn waits for its report. So a channel that does not take it is left for another after this
+/// long: first for its outbox, and then so many times for another of the feed's.
+pub(super) const PATIENCE: Duration = Duration::from_secs(1);
 const DETOURS: u64 = 3;
 
 /// A feed that is on.
 #[derive(Clone)]
 pub struct Feed {
     pub(super) topic: Topic,
+    pub(super) is_of_worker: bool,
 }
 
 impl Feed {
     /// Asks no node, unless the client has yet to connect.
     pub async fn of(topic: &Topic) -> Outcome<Option<Feed>> {
         let cluster = topic.io.cluster(Operation::Ready).await?;
-        Ok(find(topic, &cluster).map(|_| Feed { topic: topic.clone() }))
+        Ok(find(topic, &cluster).map(|_| Feed { topic: topic.clone(), is_of_worker: false }))
+    }
+
+    /// One whose reports go to an outbox rather than wait.
+    pub fn for_worker(self) -> Feed {
+        Feed { is_of_worker: true, ..self }
     }
 
     /// Reports the finished turns that a commit from `committed` on would pass, but none whose `seq` is `done` or lower.
@@ -45,8 +51,8 @@ impl Feed {
             |seq: u64| seq > done && transcript.skips.get(&seq).map_or(seq, |&at| at.max(seq)) > committed;
         let due = Vec::from_iter(transcript.turns.range(..end).filter(|(seq, _)| is_due(**seq)));
         for some in due.chunks(EVENTS_AT_ONCE) {
-            let events = Vec::from_iter(some.iter().map(|(_, turn)| ended(conversation, turn)));
-            self.store(&conversation.name, events).await?;
+            let events = Vec::from_iter(some.iter().map(|(_, turn)| outgoing(ended(conversation, turn))));
+            self.store_or_keep(home_of(&conversation.name), events).await?;
         }
         Ok(due.last().map_or(done, |(seq, _)| **seq))
     }
@@ -61,17 +67,32 @@ impl Feed {
     pub(super) async fn report_removal(&self, kind: &str, name: &str, through: Position) -> Outcome<()> {
         let identity = encode((kind, &self.topic.name, name, through.life, through.seq));
         let key = format!("{:032x}", xxh3_128(identity.as_bytes()));
-        self.store(name, vec![event(kind, &key, name, through)]).await
+        self.store(home_of(name), vec![outgoing(event(kind, &key, name, through))]).await
+    }
+
+    fn channel(&self, number: u64) -> Channel {
+        Channel::new((number % u64::from(CHANNELS)).to_string()).in_topic(name_of(&self.topic))
+    }
+
+    /// Only a worker uses an outbox. Whoever trims or deletes has a caller to refuse, and may end at once.
+    async fn store_or_keep(&self, home: u64, messages: Vec<Send>) -> Outcome<()> {
+        let (io, append) = (&self.topic.io, Append { messages: messages.clone(), ..Append::default() });
+        let is_done = self.is_of_worker
+            && (io
+                .ending_by(io.deadline().min(io.now() + PATIENCE))
+                .append(self.channel(home), append)
+                .await
+                .is_ok()
+                || outbox::put(&self.topic, home, messages.clone()).await.is_ok());
+        if is_done { Ok(()) } else { self.store(home, messages).await }
     }
 
     /// Whatever the feed refuses is no fault of the conversation, so it fails only with setbacks.
-    async fn store(&self, conversation: &str, events: Vec<Object>) -> Outcome<()> {
+    pub(super) async fn store(&self, home: u64, messages: Vec<Send>) -> Outcome<()> {
         let (io, feed) = (&self.topic.io, name_of(&self.topic));
-        let append = Append { messages: events.into_iter().map(outgoing).collect(), ..Append::default() };
-        let (home, mut detours) = (xxh3_64(conversation.as_bytes()), 0);
+        let (append, mut detours) = (Append { messages, ..Append::default() }, 0);
         loop {
-            let number = home.wrapping_add(detours) % u64::from(CHANNELS);
-            let channel = Channel::new(number.to_string()).in_topic(feed.clone());
+            let channel = self.channel(home + detours);
             let deadline = io.deadline();
             let end = if detours < DETOURS { deadline.min(io.now() + PATIENCE) } else { deadline };
             match io.ending_by(end).append(channel, append.clone()).await {
@@ -85,6 +106,10 @@ impl Feed {
             }
         }
     }
+}
+
+fn home_of(conversation: &str) -> u64 {
+    xxh3_64(conversation.as_bytes()) % u64::from(CHANNELS)
 }
 
 fn event(kind: &str, key: &str, conversation: &str, Position { life, seq }: Position) -> Object {

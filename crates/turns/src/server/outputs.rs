@@ -16,6 +16,7 @@ use runnel_proto::{Position, Token};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::conversation::{Conversation, Want, index};
+use crate::feed::outbox;
 use crate::gaps::Gaps;
 use crate::io::{Io, outgoing};
 use crate::json::Object;
@@ -38,12 +39,17 @@ pub fn renewal() -> u32 {
     QUIET / 2
 }
 
-/// The first record is unread, so the output cannot expire while the handler is silent.
-pub async fn create(topic: &Topic, output: Channel) -> Outcome<Position> {
+/// That of a channel which expires soon after it has been committed.
+pub async fn form(topic: &Topic) -> Outcome<Form> {
     // The broker refuses a `ttl` above the topic's `idle`.
     let idle =
         topic.io.cluster(Operation::Ready).await?.topic(topic.outputs.as_bytes()).map_or(TTL, |it| it.idle);
-    let form = Some(Form { expiry: Some(Expiry::Ttl(TTL.min(idle))), ..Form::default() });
+    Ok(Form { expiry: Some(Expiry::Ttl(TTL.min(idle))), ..Form::default() })
+}
+
+/// The first record is unread, so the output cannot expire while the handler is silent.
+pub async fn create(topic: &Topic, output: Channel) -> Outcome<Position> {
+    let form = Some(form(topic).await?);
     let append =
         Append { messages: vec![outgoing(Object::default().with_answer(&[]))], form, ..Append::default() };
     Ok(topic.io.append(output, append).await?.end.unwrap_or_default())
@@ -97,6 +103,9 @@ pub async fn sweep(topic: &Topic, quiet: u64) -> Outcome<()> {
 }
 
 async fn sweep_one(topic: &Topic, output: &ChannelInfo, quiet: u64) -> Outcome<()> {
+    if let Some(number) = outbox::number_of(&output.name) {
+        outbox::keep_forwarding(topic, number);
+    }
     let (Some((name, epoch)), Some(last)) = (Topic::parse_output(&output.name), output.last) else {
         return Ok(());
     };

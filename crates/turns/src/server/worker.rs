@@ -515,7 +515,7 @@ impl Worker<'_> {
     /// Comes before a checkpoint and a commit, after which no worker would see these turns again.
     async fn report(&mut self) -> Outcome<()> {
         let (topic, reread) = (&self.server.topic, &mut None);
-        if let Some(feed) = Feed::of(topic).await? {
+        if let Some(feed) = Feed::of(topic).await?.map(Feed::for_worker) {
             let conversation = match self.is_exact {
                 true => &self.conversation,
                 // The feed has been turned on during this loan.
