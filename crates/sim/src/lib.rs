@@ -37,6 +37,7 @@ mod workload;
 mod world;
 
 pub use availability::{Allowance, AvailabilityWatch};
+pub use chance::Chance;
 pub use coverage::Coverage;
 pub use crowding::Crowd;
 pub use record::{EPOCH, Subject};

@@ -25,12 +25,13 @@ use std::time::Duration;
 use drift_line::DriftLine;
 pub use reading::{Reading, drift};
 use runnel_model::channel::Lead;
-use runnel_model::config::Boot;
+use runnel_model::config::{Boot, TICK};
 use runnel_model::ids::LogTime;
 use runnel_model::notes::SavedClock;
 use runnel_model::notes::{LeapAhead, Measured, Reckoning};
 use runnel_model::time::Instant;
 use runnel_proto::NodeId;
+use walls::HEARD_FOR;
 pub use walls::Walls;
 
 use reading::{Interval, JUMP, Micros, NEAR, drift_micros, micros, offset, span_micros, time};
@@ -316,8 +317,11 @@ impl Clock {
         if self.walls.ahead != 0 {
             let (time, least) = (self.confirmed(now), self.walls.ahead);
             let most = least + (self.latest(now) - self.earliest(now));
-            self.leap_ahead =
-                Some(continued(self.leap_ahead, LeapAhead { from: time, until: time, least, most }));
+            // The news has taken time to come. Peers notice a jump only at their next tick, but this node has seen its own at once.
+            let heard = micros(self.walls.ahead_since);
+            let began = self.last_jump.1.clamp(heard - 2 * span_micros(TICK), heard);
+            let from = time.saturating_sub((self.own.at - began).min(span_micros(HEARD_FOR)) as u64 / 1_000);
+            self.leap_ahead = Some(continued(self.leap_ahead, LeapAhead { from, until: time, least, most }));
         }
         // With fewer peers than half of its witnesses, a node could confirm no write anyway.
         let hears_too_few = unchecked_from.is_some() && 2 * self.walls.heard <= witnesses + 1;
@@ -334,13 +338,34 @@ impl Clock {
     /// By how many milliseconds the log's `time` is behind most wall clocks, if those have leapt ahead. They may have been set right.
     #[inline]
     pub fn possible_lag(&self, time: LogTime, now: Instant) -> u64 {
-        if self.walls.ahead == 0 { 0 } else { (self.latest(now) + self.walls.ahead).saturating_sub(time) }
+        if self.walls.ahead == 0 {
+            return 0;
+        }
+        // A peer's wide bounds hide a part of its clock's leap, which may be the same as this node's.
+        let lag = (self.latest(now) + self.walls.ahead).saturating_sub(time);
+        self.own_lag(time, now).clamp(lag, lag + self.walls.blur)
     }
 
     /// The same for a message that is dated now. Clocks that are not heard may be ahead by any amount.
     #[inline]
     pub fn lag_of_dates(&self, time: LogTime, now: Instant) -> u64 {
         if self.walls.has_majority() { self.possible_lag(time, now) } else { Lead::UNKNOWN }
+    }
+
+    /// By how many milliseconds the log's `time` can be behind clocks that count as within their bounds. Wide bounds hide a leap,
+    /// and a peer's may be wider than this node's.
+    pub fn hidden_lag(&self, time: LogTime, now: Instant) -> u64 {
+        let (lag, near) =
+            (self.doubt(time, now).max(self.own_lag(time, now).min(self.walls.blur)), NEAR as u64 / 1_000);
+        if lag > near { lag + near } else { 0 }
+    }
+
+    /// By how many milliseconds the log's `time` is behind this node's wall clock, if that has leapt ahead.
+    fn own_lag(&self, time: LogTime, now: Instant) -> u64 {
+        match u64::try_from(self.leap_millis()) {
+            Ok(ahead @ 1..) => (self.latest(now) + ahead).saturating_sub(time),
+            _ => 0,
+        }
     }
 
     /// Since when [`Clock::possible_lag`] may have applied. Clocks that have been set right can show their old time again for a while.
@@ -354,10 +379,11 @@ impl Clock {
         self.walls.behind != 0
     }
 
-    /// If most wall clocks agree with the log's `time`, and this node's is not ahead, the time from which every leap ahead has come back.
-    pub fn leaps_refuted_since(&self, time: LogTime, now: Instant) -> Option<LogTime> {
-        let agree = self.walls.are_within && self.leap_millis() <= 0;
-        (agree && self.leapt_to <= time && self.doubt(time, now) == 0).then_some(self.steady_since)
+    /// If most wall clocks are within their bounds, the time from which every leap ahead has come back, but for the
+    /// [hidden lag](Clock::hidden_lag). If this node's is ahead, they must have said so since it went out.
+    pub fn leaps_refuted_since(&self, time: LogTime) -> Option<LogTime> {
+        let agree = self.walls.are_within && (self.leap_millis() <= 0 || self.walls.has_called_roll());
+        (agree && self.leapt_to <= time).then_some(self.steady_since)
     }
 
     /// By how many milliseconds the log's `time` may be ahead of the true time. Clocks that have leapt back may have been

@@ -20,7 +20,7 @@ use super::ROLL_CALL;
 use super::reading::NEAR;
 
 /// A clock counts as heard for this long. That covers two hops of slow heartbeats over slow links.
-const HEARD_FOR: Duration = Duration::from_secs(5);
+pub(super) const HEARD_FOR: Duration = Duration::from_secs(5);
 /// A node asks its peers for their tables unless most clocks have been heard this recently.
 const FRESH_FOR: Duration = Duration::from_millis(1_500);
 
@@ -33,6 +33,10 @@ struct Wall {
     heard_at: Option<Instant>,
     /// When this node learnt that the clock had gone out, or come back.
     changed_at: Instant,
+    /// The word that said so is from this moment or later.
+    changed_since: Instant,
+    /// The round trip of its node's last heartbeat.
+    round_trip: Duration,
     /// Whether its node's last heartbeat asked for this node's table.
     asks: bool,
 }
@@ -55,7 +59,11 @@ pub struct Walls {
     pub(super) behind: u64,
     /// By how many the fastest clock of the slowest majority is ahead of its latest bound. It is 0 without a majority.
     pub(super) ahead: u64,
-    /// What that last was, when it was not 0.
+    /// Since when that majority may have been ahead, going by the age of the words that told of it.
+    pub(super) ahead_since: Instant,
+    /// The longest round trip to a node whose clock is heard, in milliseconds. That node's bounds can hide a leap so wide.
+    pub(super) blur: u64,
+    /// What `ahead` last was, when it was not 0.
     pub(super) last_ahead: u64,
     /// Whether most members' clocks were last heard to be out in one direction.
     pub(super) have_most_leapt: bool,
@@ -86,13 +94,15 @@ impl Walls {
         if now >= self.tells_until && !self.all.get(&peer).is_some_and(|it| it.asks) {
             return Vec::new();
         }
-        let age = |it: &Wall| it.heard_at.filter(|_| self.is_heard(it, now)).map(|at| now.since(at));
+        let age =
+            |it: &Wall| it.heard_at.filter(|_| it.is_heard(self.deaf_from, now)).map(|at| now.since(at));
         self.all.iter().map(|(node, it)| it.word(*node, age(it))).collect()
     }
 
     /// Takes what a peer has told at some moment between `since` and `now`. One that tells nothing has a right clock.
     pub fn hear(&mut self, from: NodeId, errors: &[WallError], asks: bool, since: Instant, now: Instant) {
-        self.all.entry(from).or_default().asks = asks;
+        let teller = self.all.entry(from).or_default();
+        (teller.asks, teller.round_trip) = (asks, now.since(since));
         if errors.is_empty() {
             self.update(from, 0, 0, Some(since), now);
         }
@@ -112,6 +122,7 @@ impl Walls {
         } else if version > known.version {
             if millis.signum() != known.millis.signum() {
                 (known.changed_at, self.has_unsaved_change) = (now, true);
+                known.changed_since = heard_at.unwrap_or(now);
             }
             (known.version, known.millis, known.heard_at) = (version, millis, known.heard_at.max(heard_at));
             self.counted_until = now;
@@ -145,10 +156,6 @@ impl Walls {
         self.update(me, version, millis, Some(now), now);
     }
 
-    fn is_heard(&self, wall: &Wall, now: Instant) -> bool {
-        wall.heard_at.is_some_and(|at| at >= self.deaf_from && now < at + HEARD_FOR)
-    }
-
     /// Applies the module's rule to the clocks of so many `members`.
     pub(super) fn count(&mut self, members: usize, now: Instant) {
         if now < self.counted_until && self.are_within {
@@ -166,7 +173,8 @@ impl Walls {
         let gone_out_at = out().map(|it| it.changed_at).filter(|&at| now >= at + ROLL_CALL).max();
         self.deaf_from = self.deaf_from.max(gone_out_at.unwrap_or_default());
 
-        let heard = || self.all.values().filter(|it| self.is_heard(it, now));
+        let (all, deaf_from) = (&self.all, self.deaf_from);
+        let heard = || all.values().filter(|it| it.is_heard(deaf_from, now));
         let fresh = heard().filter(|it| it.heard_at.is_some_and(|at| now < at + FRESH_FOR)).count();
         let mut errors = Vec::from_iter(heard().map(|it| it.millis));
         errors.sort_unstable();
@@ -177,9 +185,18 @@ impl Walls {
         (self.heard, self.is_fresh) = (errors.len(), fresh >= most);
         self.are_within = errors.iter().filter(|&&it| it == 0).count() >= most;
         self.is_undecided = !self.are_within && self.heard < members;
+        self.blur = heard().map(|it| it.round_trip.as_millis() as u64).max().unwrap_or(0);
         if self.ahead != 0 {
             self.last_ahead = self.ahead;
+            let mut moments = Vec::from_iter(heard().filter(|it| it.millis > 0).map(|it| it.changed_since));
+            moments.sort_unstable();
+            self.ahead_since = moments[errors.len() - most];
         }
+    }
+
+    /// Whether only words count that are from after the last clock went out.
+    pub(super) fn has_called_roll(&self) -> bool {
+        self.all.values().all(|it| it.millis == 0 || it.changed_at <= self.deaf_from)
     }
 
     /// Whether most members' clocks are heard.
@@ -189,6 +206,10 @@ impl Walls {
 }
 
 impl Wall {
+    fn is_heard(&self, deaf_from: Instant, now: Instant) -> bool {
+        self.heard_at.is_some_and(|at| at >= deaf_from && now < at + HEARD_FOR)
+    }
+
     fn word(&self, node: NodeId, age: Option<Duration>) -> WallError {
         let age_millis = age.map(|age| age.as_micros().div_ceil(1_000) as u32);
         WallError { node: node.0, version: self.version, millis: self.millis, age_millis }

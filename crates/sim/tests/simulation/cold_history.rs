@@ -674,6 +674,20 @@ fn a_key_that_was_cut_before_the_upgrade_is_waited_for_and_goes_with_its_channel
     });
 }
 
+/// A known issue (journal 3713).
+#[test]
+#[should_panic(expected = "the cut key is still on the disks")]
+fn a_key_that_was_cut_before_the_upgrade_goes_while_the_bucket_takes_no_uploads() {
+    play_with_bucket(|world, client| {
+        cut_single_key(world, client);
+        world.set_bucket_refuses_uploads(true);
+        world.upgrade_packs();
+        assert_eq!(world.ask(client, Operation::Erase), Ok(()));
+        world.run_for(seconds(300));
+        assert_eq!(disks_with_each_key(world)[0], 0, "the cut key is still on the disks");
+    });
+}
+
 /// These are the changelog's steps for a topic whose extents are due to be cut by time.
 #[test]
 fn a_single_key_is_not_cut_by_time_while_its_history_is_never() {

@@ -615,9 +615,7 @@ fn a_read_since_a_time_has_what_was_sent_after_it_over_very_slow_links() {
     world.finish(&[chat(), probe()]);
 }
 
-/// A known issue, which seed 32000022000001 met at 7f0b8be6.
 #[test]
-#[should_panic(expected = "the read begins 3.6 s early")]
 fn a_read_since_a_time_begins_at_most_a_round_trip_early_beside_one_fast_clock() {
     for (fast, pause_ms) in [A, B, C].into_iter().flat_map(|it| [0, 1_000, 2_000, 5_000].map(|ms| (it, ms))) {
         let mut world = World::ready(Setup::plain(3, pause_ms));
@@ -774,9 +772,52 @@ fn a_node_that_reboots_does_not_take_its_time_from_one_whose_two_clocks_race() {
             reboot_beside_one_node(seed, seconds(20), |world| world.drift_clock(A, 400, true));
         let ahead = new_message_ahead_by(&mut world, client);
         assert!(ahead <= 400, "the log's time is ahead by {ahead} ms");
+        let (message, asked) = (world.sent(client), world.now());
+        let suspend =
+            world.call(client, &chat(), None, |it| Operation::Suspend(it, Suspension::For(seconds(20))));
+        world.outcome(suspend).unwrap();
+        let hold = world.attached(client);
         world.start(C);
         world.run_for(seconds(3));
         assert_log_error(&mut world, client, 0);
+        world.run_for(asked + seconds(20) - world.now());
+        assert_eq!(world.hold(hold).taken, [], "it is early");
+        world.run_until("the suspension ends", seconds(120), |world| {
+            world.hold(hold).taken.contains(&message)
+        });
+    }
+}
+
+/// The nodes see just what they would if B and C had come back with fast clocks, so they treat it as a leap (journal 4001).
+#[test]
+fn a_time_that_was_taken_from_two_slow_clocks_ends_nothing_early_hides_no_message_and_is_right_after_ten_minutes()
+ {
+    for (percent, reboots) in [(-15, false), (-30, false), (-30, true), (-80, true)] {
+        println!("{percent}%, C reboots: {reboots}");
+        let (mut world, client) = reboot_beside_one_node(0, seconds(20), |world| {
+            world.drift_clock(A, percent, true);
+            if reboots {
+                world.start(C);
+                world.cut_power(C);
+            }
+        });
+        world.drift_clock(A, 0, true);
+        let (asked, message) = (world.now(), world.sent(client));
+        let suspend =
+            world.call(client, &chat(), None, |it| Operation::Suspend(it, Suspension::For(seconds(650))));
+        world.outcome(suspend).unwrap();
+        let hold = world.attached(client);
+        world.start(C);
+        for wait in [5, 644] {
+            world.run_for(asked + seconds(wait) - world.now());
+            let since = Start::Since((EPOCH + asked).as_millis() as u64 - TOLERANCE_MS as u64);
+            let read = world.call(client, &chat(), None, |it| Operation::Read(it, since, 9));
+            let Ok(Reply::Page(page)) = world.outcome(read) else { panic!("a read has failed") };
+            assert!(page.messages.iter().any(|it| it.position == message), "it is left out after {wait} s");
+        }
+        assert_log_error(&mut world, client, 0);
+        world.run_for(asked + Duration::from_millis(650_000 - TOLERANCE_MS as u64) - world.now());
+        assert_eq!(world.hold(hold).taken, [], "it is early");
     }
 }
 

@@ -31,6 +31,7 @@ mod pipelines;
 mod pools;
 mod quiet;
 mod quotas;
+mod reads_since;
 mod recent;
 mod relays;
 mod replicas;

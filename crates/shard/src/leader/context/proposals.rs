@@ -120,7 +120,7 @@ impl Proposals {
 
     /// Adds commands that must be in one entry.
     #[inline]
-    fn push_together<'a>(&mut self, commands: impl IntoIterator<Item = Command<'a>>, due: Instant) {
+    pub fn push_together<'a>(&mut self, commands: impl IntoIterator<Item = Command<'a>>, due: Instant) {
         let data = &mut self.open(due).data;
         let before = data.len();
         commands.into_iter().for_each(|command| command.encode(data));

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use runnel_model::channel::Lead;
 use runnel_model::command::Command;
-use runnel_model::ids::TopicId;
+use runnel_model::ids::{LogTime, TopicId};
 use runnel_model::time::Instant;
 use runnel_proto::ShardId;
 
@@ -68,19 +68,27 @@ impl Leaps {
             self.logged_lag = lag;
             // They may have been ahead already while too few of them were heard.
             let unheard = cx.state.summary.leap_dates.iter().filter(|it| it.width >= Lead::UNKNOWN);
-            let seen = Some(cx.view.clock.lags_since()).filter(|since| time > since + LEAD_TOLERANCE);
-            if let Some(since) = unheard.map(|it| it.from).chain(seen).min() {
-                cx.proposals.push(Command::DatedInLeap(since, lag), cx.now);
-            }
+            let since = unheard.map(|it| it.from).fold(cx.view.clock.lags_since(), u64::min);
+            cx.proposals.push(Command::DatedInLeap(since, lag), cx.now);
         }
         if cx.now >= self.may_repeat_at
-            && let Some(since) = cx.view.clock.leaps_refuted_since(time, cx.now)
-            && cx.state.summary.leap_dates.iter().any(|it| it.from >= since || it.is_refuted_at(time))
+            && let Some(since) = cx.view.clock.leaps_refuted_since(time)
         {
-            self.may_repeat_at = cx.now + REPEAT_GAP;
-            cx.proposals.push(Command::ClocksAgree, cx.now);
-            cx.proposals.push(Command::NoLeapSince(since), cx.now);
+            self.refute_dates(since, time, cx);
         }
+    }
+
+    /// Takes back the dates of leaps that have come back. As much of them stays as wide bounds can hide.
+    fn refute_dates(&mut self, since: LogTime, time: LogTime, cx: &mut LeaderContext) {
+        let width = cx.view.clock.hidden_lag(time, cx.now);
+        let dates = cx.state.summary.leap_dates.iter();
+        let refuted = dates.filter(|it| it.from >= since || it.is_refuted_at(time));
+        let is_news = refuted.clone().any(|it| width == 0 || it.width > width + LEAD_TOLERANCE);
+        let Some(from) = refuted.map(|it| it.from).min().filter(|_| is_news) else { return };
+        self.may_repeat_at = cx.now + REPEAT_GAP;
+        let hidden = (width != 0).then_some(Command::DatedInLeap(from, width));
+        let commands = [Command::ClocksAgree, Command::NoLeapSince(since)];
+        cx.proposals.push_together(commands.into_iter().chain(hidden), cx.now);
     }
 
     /// Call before logging a call that has a time of day.
