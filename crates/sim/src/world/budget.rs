@@ -8,20 +8,23 @@ use std::time::Duration;
 
 use runnel_engine::WorkerDelays;
 use runnel_model::budget::{Budget, Cost, Debt, PERIOD, Task, Waits};
+use runnel_model::config::Config;
 use runnel_model::time::Instant;
-use runnel_store::Store;
+use runnel_store::{Options, Store};
 
 use super::storage::{DiskEvent, Storage, Work};
 use crate::agenda::{Moment, micros, millis};
 use crate::chance::Chance;
+use crate::setup::Setup;
 
 /// Enough to slow catching up, and too little for a handover.
 pub const STRAINED_WORKERS: WorkerDelays = WorkerDelays { client_wait: millis(5), run_share: 1.0 };
 /// For how long messages wait, or don't, at a stretch.
 const SPELLS: Range<Duration> = millis(200)..millis(60_000);
-const UPKEEP_CPU: Range<Duration> = micros(100)..millis(20);
-/// Chunks, extents and reads have as little as a 4,000th of their real sizes here, so there are that many more of them.
-const TRANSPORT_CPU: Range<Duration> = micros(10)..millis(1);
+/// What a job costs, unless it is for a chunk, an extent or a read that is smaller than in production.
+const JOB_CPU: Range<Duration> = micros(100)..millis(20);
+/// Such a job's highest cost falls with its size, but not below this.
+const SMALLEST_JOB_CPU: Duration = millis(1);
 
 pub struct Background {
     budget: Budget,
@@ -30,12 +33,28 @@ pub struct Background {
     debts: Vec<(Task, Debt)>,
     is_strained: bool,
     spell_ends_at: Moment,
+    /// The sizes of chunks, of extents and of connections' buffers, as shares of those in production.
+    chunk_share: f64,
+    extent_share: f64,
+    read_share: f64,
 }
 
 impl Background {
-    pub fn new(seed: u64, now: Moment) -> Background {
+    pub fn new(setup: &Setup, seed: u64, now: Moment) -> Background {
         let (budget, chance) = (Budget::new(Instant::ZERO + now), Chance::new(seed));
-        Background { budget, chance, debts: Vec::new(), is_strained: false, spell_ends_at: now }
+        let chunk_share = setup.options.chunk_bytes as f64 / Options::default().chunk_bytes as f64;
+        let extent_share = setup.config.extent_bytes as f64 / Config::default().extent_bytes as f64;
+        let read_share = setup.config.connection_bytes as f64 / Config::default().connection_bytes as f64;
+        Background {
+            budget,
+            chance,
+            debts: Vec::new(),
+            is_strained: false,
+            spell_ends_at: now,
+            chunk_share,
+            extent_share,
+            read_share,
+        }
     }
 
     /// For how long a task's next piece must be put off. If it need not be, it is charged.
@@ -54,8 +73,13 @@ impl Background {
         let debt = self.debts.iter().find(|(debtor, _)| *debtor == task);
         let rest = debt.and_then(|(_, debt)| self.budget.rest_left(debt, store.urgency(task), now));
         if rest.is_none() {
-            let is_upkeep = matches!(task, Task::Checkpoint | Task::Merge | Task::Tidying);
-            let cpu = self.chance.span(if is_upkeep { UPKEEP_CPU } else { TRANSPORT_CPU });
+            let share = match task {
+                Task::Export | Task::Import => self.chunk_share,
+                Task::Packing | Task::Erasure => self.extent_share,
+                Task::Replay | Task::Backlog => self.read_share,
+                Task::Checkpoint | Task::Merge | Task::Tidying => 1.0,
+            };
+            let cpu = self.chance.span(JOB_CPU.start..JOB_CPU.end.mul_f64(share).max(SMALLEST_JOB_CPU));
             self.debts.retain(|(debtor, _)| *debtor != task);
             self.debts.push((task, self.budget.charge(task, Cost { cpu, elapsed: cpu }, now)));
         }

@@ -293,7 +293,7 @@ impl World {
         tracing::info!(mark = ?recovered.mark, "starts");
         let mut storage = Storage::new(store, buffer, writer);
         let own_seed = self.setup.seed ^ self.now.as_nanos() as u64 ^ u64::from(id.0);
-        storage.background = self.setup.is_strained.then(|| Background::new(own_seed, self.now));
+        storage.background = self.setup.is_strained.then(|| Background::new(&self.setup, own_seed, self.now));
         self.audit.recovered(id, &mut storage.spaces, &recovered.log, self.now);
         self.node(id).past.mark = recovered.mark;
         let newest_format = self.draw_release(id);
