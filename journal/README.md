@@ -364,3 +364,7 @@ When you add an entry, add one line for it to the list where it belongs.
 - [3995](3995-the-peak-and-the-groundwork-of-rows.md) The balance: what the work on the peak, rows and follows gave, and what is open.
 - [4150](4150-a-short-turn.md) A client remembers its conversations, and the broker confirms each use, so a turn makes 13 calls.
 - [4151](4151-an-outbox-for-the-feed.md) Events that the feed refuses wait among the outputs, and turns go on.
+- [4000](4000-reads-since-a-time-checked.md) A leap begins when its words say, and what wide bounds can hide of it stays.
+- [4001](4001-two-slow-clocks-look-like-a-leap.md) A lone peer's two slow clocks can't be told from a false leap, and are put right in ten minutes.
+- [4002](4002-the-audit-log-counts-after-a-kill.md) Counters in shared memory tell the next run how many audit lines a kill took.
+- [4003](4003-the-cost-of-a-tiny-job.md) In the strained seeds, a job's cost follows its size.

@@ -23,7 +23,7 @@ pub fn start(value: Option<&Path>, node: &Config) -> Result<Option<Arc<AuditLog>
             "--audit-log must lie outside --data: its lines name channels, and deleted names are erased from that folder"
         );
     }
-    let log = AuditLog::start(file, node.advertise.as_ref().unwrap_or(&node.listen));
+    let log = AuditLog::start(file, node.advertise.as_ref().unwrap_or(&node.listen), &node.data);
     Ok(Some(log.with_context(|| format!("opening --audit-log {}", file.unwrap_or("-".as_ref()).display()))?))
 }
 

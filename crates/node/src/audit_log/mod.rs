@@ -3,11 +3,13 @@
 //! Whoever reports a call only adds a line to a bounded [queue](queue), and one thread writes. So a sink that blocks or
 //! fails delays no call. What finds no room is counted, and the count is written as a line of its own.
 //!
-//! A kill takes the queue with it. Lines are written in order, so a run whose `ended` line is there has lost none uncounted.
+//! A kill takes the queue with it. A [tally](tally) outlasts it, so the next process counts what was lost. Lines are written in
+//! order, so a run whose `ended` line is there has lost none uncounted, even if the machine has rebooted since.
 
 mod line;
 mod queue;
 mod sink;
+mod tally;
 
 use std::path::Path;
 use std::sync::Arc;
@@ -22,6 +24,7 @@ use serde_json::json;
 pub use queue::AuditCounts;
 use queue::Queue;
 use sink::Sink;
+use tally::Tally;
 
 use crate::link::{Line, Link};
 
@@ -42,12 +45,18 @@ pub struct AuditLog {
 }
 
 impl AuditLog {
-    /// Starts writing to `file`, or else to standard output. Every line names the node as `node`.
-    pub fn start(file: Option<&Path>, node: &str) -> io::Result<Arc<AuditLog>> {
+    /// Starts writing to `file`, or else to standard output. Every line names the node as `node`, whose folder is `data`.
+    pub fn start(file: Option<&Path>, node: &str, data: &Path) -> io::Result<Arc<AuditLog>> {
         let sink = Sink::open(file)?;
         let run = humantime::format_rfc3339_nanos(SystemTime::now()).to_string();
         let queue = Mutex::new(Queue::new(node));
         queue.lock().mark("began", &run);
+        match Tally::open(node, data) {
+            Ok((tally, left)) => queue.lock().take_over(tally, left),
+            Err(error) => {
+                tracing::warn!(%error, "can't use /dev/shm, so audit lines that wait at a kill are not counted")
+            }
+        }
         let log = Arc::new(AuditLog { run, queue, has_lines: Condvar::new(), is_written: Condvar::new() });
         let own = log.clone();
         std::thread::Builder::new().name("audit".into()).spawn(move || own.write_lines(sink))?;
@@ -80,6 +89,7 @@ impl AuditLog {
         queue.mark("ended", &self.run);
         self.has_lines.notify_one();
         self.is_written.wait_while_for(&mut queue, |queue| queue.counts().waiting > 0, LAST_PATIENCE);
+        queue.close_tally();
         let AuditCounts { waiting, dropped, .. } = queue.counts();
         if waiting > 0 {
             tracing::error!(unwritten = waiting, dropped, "the audit log has not taken its last lines");

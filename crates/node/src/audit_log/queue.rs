@@ -3,13 +3,15 @@
 //! Changes, reads and refusals each have room of their own, of which one caller gets a quarter, so no flood displaces
 //! another caller's line or another kind. Anyone can cause a refusal, so those are also limited in rate.
 
+use std::array;
 use std::collections::{BTreeMap, HashMap};
 use std::net::IpAddr;
 
 use runnel_shard::audit::{Purpose, Record};
-use serde_json::json;
+use serde_json::{Value, json};
 
 use super::line;
+use super::tally::{Tally, Unwritten};
 
 /// For each [`Kind`].
 const MAX_WAITING_BYTES: usize = 8 << 20;
@@ -31,6 +33,14 @@ enum Kind {
     Refusal,
 }
 
+/// What the counts of [`Unwritten`] are of: each [`Kind`], and then the repeats of polls.
+const COUNTED: [&str; 4] = ["changes", "reads", "refusals", "repeats"];
+const REPEATS: usize = 3;
+
+fn calls(of: usize, count: u64) -> Unwritten {
+    array::from_fn(|at| if at == of { count } else { 0 })
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 enum Caller {
     Subject(String),
@@ -41,6 +51,8 @@ pub struct Line {
     pub text: String,
     /// Whose room it takes. The lines that give counts or mark a run take none, since no caller adds them.
     owner: Option<(Kind, Caller)>,
+    /// How many calls of each kind it names or counts.
+    calls: Unwritten,
 }
 
 impl Line {
@@ -82,11 +94,41 @@ pub struct Queue {
     poll_repeats: HashMap<String, u64>,
     dropped: BTreeMap<Kind, Dropped>,
     counts: AuditCounts,
+    unwritten: Unwritten,
+    tally: Option<Tally>,
 }
 
 impl Queue {
     pub fn new(node: &str) -> Queue {
         Queue { node: line::members([("node", node.into())]), ..Queue::default() }
+    }
+
+    /// Adds lines that count what the last process has `left` in the tally, and keeps that up from now on.
+    pub fn take_over(&mut self, tally: Tally, left: Unwritten) {
+        (self.tally, self.unwritten) = (Some(tally), left);
+        self.counts.dropped += left[Kind::Change as usize] + left[Kind::Read as usize];
+        self.counts.dropped_refusals += left[Kind::Refusal as usize];
+        for (of, count) in left.into_iter().enumerate().filter(|&(_, count)| count != 0) {
+            self.push_dropped(of, count, ("in_earlier_run", true.into()));
+        }
+    }
+
+    /// Removes the tally, unless the next process has something to learn from it.
+    pub fn close_tally(&mut self) {
+        if let Some(tally) = self.tally.take_if(|_| self.unwritten == [0; 4]) {
+            tally.remove();
+        }
+    }
+
+    fn count_call(&mut self, of: usize) {
+        self.unwritten[of] += 1;
+        self.save_tally();
+    }
+
+    fn save_tally(&self) {
+        if let Some(tally) = &self.tally {
+            tally.save(self.unwritten);
+        }
     }
 
     pub fn counts(&self) -> AuditCounts {
@@ -105,6 +147,7 @@ impl Queue {
         let has_room = self.bytes[kind as usize] < MAX_WAITING_BYTES
             && self.bytes_by_caller.get(&owner).is_none_or(|&bytes| bytes < MAX_WAITING_BYTES_OF_CALLER);
         if !has_room || kind == Kind::Refusal && !self.spend_refusal(&owner.1) {
+            self.count_call(kind as usize);
             self.count_dropped(owner);
             return false;
         }
@@ -112,18 +155,20 @@ impl Queue {
         if kind == Kind::Read && record.act.purpose == Purpose::Poll {
             if let Some(repeats) = self.poll_repeats.get_mut(&described) {
                 *repeats += 1;
+                self.count_call(REPEATS);
                 return false;
             } else if self.poll_repeats.len() < MAX_POLLS {
                 self.poll_repeats.insert(described.clone(), 0);
             }
         }
-        self.push(&described, Some(owner));
+        self.count_call(kind as usize);
+        self.push(&described, Some(owner), calls(kind as usize, 1));
         true
     }
 
     /// Adds the first or the last line of a run.
     pub fn mark(&mut self, edge: &'static str, run: &str) {
-        self.push(&line::members([(edge, run.into())]), None);
+        self.push(&line::members([(edge, run.into())]), None, [0; 4]);
     }
 
     fn spend_refusal(&mut self, caller: &Caller) -> bool {
@@ -137,14 +182,14 @@ impl Queue {
         may
     }
 
-    fn push(&mut self, members: &str, owner: Option<(Kind, Caller)>) {
+    fn push(&mut self, members: &str, owner: Option<(Kind, Caller)>, calls: Unwritten) {
         let text = line::finish(&[&self.node, members]);
         if let Some(owner) = &owner {
             self.bytes[owner.0 as usize] += text.len();
             *self.bytes_by_caller.entry(owner.clone()).or_default() += text.len();
         }
         self.counts.waiting += 1;
-        self.lines.push(Line { text, owner });
+        self.lines.push(Line { text, owner, calls });
     }
 
     fn count_dropped(&mut self, (kind, caller): (Kind, Caller)) {
@@ -165,23 +210,26 @@ impl Queue {
         self.refusals_by_caller.clear();
         for (poll, repeats) in std::mem::take(&mut self.poll_repeats) {
             if repeats > 0 {
-                self.push(&(poll + &line::members([("repeats", repeats.into())])), None);
+                self.push(
+                    &(poll + &line::members([("repeats", repeats.into())])),
+                    None,
+                    calls(REPEATS, repeats),
+                );
             }
         }
         let is_due = |kind: &Kind, _: &mut _| *kind != Kind::Refusal || !is_short_of_room;
         for (kind, Dropped { count, by_caller }) in Vec::from_iter(self.dropped.extract_if(.., is_due)) {
-            let of = match kind {
-                Kind::Change => "changes",
-                Kind::Read => "reads",
-                Kind::Refusal => "refusals",
-            };
             let callers = by_caller.into_iter().map(|(caller, count)| match caller {
                 Caller::Subject(subject) => json!({ "subject": subject, "count": count }),
                 Caller::Address(address) => json!({ "address": address, "count": count }),
             });
-            let members = [("dropped", count.into()), ("of", of.into()), ("callers", callers.collect())];
-            self.push(&line::members(members), None);
+            self.push_dropped(kind as usize, count, ("callers", callers.collect()));
         }
+    }
+
+    fn push_dropped(&mut self, of: usize, count: u64, whose: (&'static str, Value)) {
+        let members = line::members([("dropped", count.into()), ("of", COUNTED[of].into()), whose]);
+        self.push(&members, None, calls(of, count));
     }
 
     /// Each line keeps its room until it is settled.
@@ -192,6 +240,10 @@ impl Queue {
     pub fn settle(&mut self, line: &Line, is_written: bool) {
         self.counts.waiting -= 1;
         self.counts.written += u64::from(is_written);
+        if is_written {
+            self.unwritten = array::from_fn(|at| self.unwritten[at] - line.calls[at]);
+            self.save_tally();
+        }
         let Some(owner) = &line.owner else { return };
         self.bytes[owner.0 as usize] -= line.text.len();
         let bytes = self.bytes_by_caller.get_mut(owner).expect("the line was counted there");
@@ -209,7 +261,6 @@ impl Queue {
 mod tests {
     use runnel_proto::{Code, Error};
     use runnel_shard::audit::Act;
-    use serde_json::Value;
 
     use super::*;
 
@@ -261,7 +312,7 @@ mod tests {
         assert!(queue.lines.iter().map(|line| line.text.len()).sum::<usize>() < 2 * MAX_WAITING_BYTES);
         let lines = end_period(&mut queue);
         assert_eq!(lines.iter().map(|line| line["dropped"].as_u64().unwrap_or(1)).sum::<u64>(), 300_001);
-        assert!(queue.bytes == [0; 3] && queue.bytes_by_caller.is_empty());
+        assert!(queue.bytes == [0; 3] && queue.bytes_by_caller.is_empty() && queue.unwritten == [0; 4]);
     }
 
     #[test]
@@ -270,7 +321,9 @@ mod tests {
         let added =
             ["ops", "ops", "other", "ops"].map(|subject| add(&mut queue, subject, Purpose::Poll, None));
         assert_eq!(added, [true, false, true, false]);
+        assert_eq!(queue.unwritten, [0, 2, 0, 2]);
         let last = end_period(&mut queue).pop().unwrap();
+        assert_eq!(queue.unwritten, [0; 4]);
         assert_eq!((&last["subject"], &last["repeats"]), (&json!("ops"), &json!(2)));
         assert!(add(&mut queue, "ops", Purpose::Poll, None));
     }
