@@ -115,6 +115,8 @@ pub struct LocalCluster {
     switched: BTreeSet<NodeId>,
     /// The founders may be waiting for `runnel cluster init`.
     needs_init: bool,
+    /// How often `runnel cluster init` has been run.
+    pub init_tries: usize,
     /// Nodes that will never be started again.
     retired: BTreeSet<NodeId>,
     /// `None` for a node that is down.
@@ -148,6 +150,7 @@ impl LocalCluster {
             founders,
             switched,
             needs_init: true,
+            init_tries: 0,
             retired,
             processes,
             keeper,
@@ -164,6 +167,7 @@ impl LocalCluster {
     pub fn init_if_new(&mut self) -> Result<()> {
         self.needs_init = self.needs_init && Survey::take(self.addresses()).cluster().is_none();
         if self.needs_init {
+            self.init_tries += 1;
             let mut command = Command::new(&self.options.broker);
             command.args(["cluster", "init", "--deadline", "1s", "--servers", &self.servers()]);
             for name in ["TLS", "TLS_CA", "TLS_NAME"] {

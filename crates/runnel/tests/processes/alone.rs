@@ -259,6 +259,8 @@ async fn a_disk_from_when_its_node_was_alone_acknowledges_nothing_while_the_othe
     assert!(sent.is_err(), "the old disk has acknowledged a send");
 
     [B, C].into_iter().for_each(|node| cluster.start_node(node).unwrap());
+    // Until then the node may close its connections.
+    until("the old disk is set aside", async || cluster.folder(A).join("set-aside/1").exists()).await;
     until_healthy(&cluster, 3).await;
     ledger.verify(&client).await;
 }

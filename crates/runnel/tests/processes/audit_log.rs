@@ -153,14 +153,12 @@ async fn streams_and_the_console_name_their_callers_once() {
             json!({ "subject": subject, "via": via, "call": call, "target": target, "verdict": verdict });
         assert!(only_line(&guarded, wanted).await["address"].is_string());
     }
+    for call in ["suspend", "resume", "delete"] {
+        only_line(&guarded, json!({ "node_certificate": true, "call": call })).await;
+    }
     let text = output(&guarded);
     let about_channels = parse(&text).into_iter().filter(|line| line["target"]["channel"].is_string());
-    let (of_nodes, of_callers): (Vec<_>, Vec<_>) =
-        about_channels.partition(|it| it["node_certificate"] == true);
-    assert_eq!(of_callers.len(), expected.len(), "{text}");
-    assert!(
-        of_nodes.iter().all(|it| ["suspend", "resume", "delete"].contains(&it["call"].as_str().unwrap()))
-    );
+    assert_eq!(about_channels.count(), expected.len() + 3, "{text}");
     assert!(!text.contains(BODY) && !text.contains(&ops[ops.len() - 40..]));
 }
 
@@ -289,6 +287,8 @@ async fn the_founding_has_a_line() {
     let lines = || matching(&output(&guarded), &json!({ "call": "init", "node_certificate": true }));
     until("the founding has a line", async || !lines().is_empty()).await;
     for line in lines() {
+        let of_node = lines().into_iter().filter(|it| it["node"] == line["node"]);
+        assert!(of_node.count() <= guarded.cluster.init_tries, "a call has two lines: {line}");
         assert!(line["detail"]["cluster"] == format!("{id:016x}") && line["address"].is_string(), "{line}");
     }
 }
@@ -348,9 +348,7 @@ async fn no_name_hides_a_read() {
     assert!(calls_under_the_console_s_name().await.contains(&json!("read")), "the read has no line");
 }
 
-/// This bug is open, and is among the known issues.
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "lines are lost uncounted")]
 async fn the_lines_that_wait_at_a_kill_are_counted() {
     let folder = tempfile::tempdir().unwrap();
     let (pipe, mut reader) = named_pipe(folder.path());
@@ -361,7 +359,7 @@ async fn the_lines_that_wait_at_a_kill_are_counted() {
     let mut bytes = Vec::new();
     _ = reader.read_to_end(&mut bytes);
     guarded.cluster.start_node(NodeId(1)).unwrap();
-    client.ready().await.unwrap();
+    guarded.cluster.until_whole();
     guarded.cluster.stop(NodeId(1), PATIENCE).unwrap();
     _ = reader.read_to_end(&mut bytes);
     let text = String::from_utf8(bytes).unwrap();

@@ -53,12 +53,7 @@ pub async fn salvage_with(cluster: &Cluster, lost: &[NodeId], flags: &str) -> St
 
 pub async fn until_healthy(cluster: &Cluster, members: usize) {
     let is_healthy = async || {
-        let ended = operate(cluster, "cluster status --json").await;
-        // A node whose old disk knows no other member closes its connections when it learns better.
-        if ended.stderr.contains("the node closed the connection (UNAVAILABLE)") {
-            return false;
-        }
-        let status = ended.json();
+        let status = operate(cluster, "cluster status --json").await.json();
         let has_copies = |shard: &serde_json::Value| shard["serving"].as_array().unwrap().len() >= 3;
         status["healthy"] == true
             && status["nodes"].as_array().unwrap().len() == members
