@@ -25,5 +25,6 @@ The leader knows the moment of its own clock's jump, so the margin is now two ti
 
 **Still open.** In story 24 the clocks are set by 700 ms over round trips of 796 ms, and a message is left out of a read since 700 ms before it. That is older too, and is not traced.
 Giving every message the hidden lag as a period did not mend it.
+Of 420 more stories with all clocks set, 206, 293, 299 and 445 leave out the first message after the step. 206 failed before too, and sends it 5 ms after a step of 700 ms.
 
 The commands and their effects are unchanged, so a replica of format 8's first build applies them alike. Nothing was run on real processes.
