@@ -9,6 +9,8 @@ use runnel_sim::{Chance, ClientId, EPOCH, Setup, World};
 use crate::cast::*;
 use crate::leaps::TOLERANCE_MS;
 
+type Step = fn(&mut World, NodeId);
+
 /// A confirmed message, with the true times in milliseconds of its send and its answer.
 #[derive(Clone)]
 struct Sent {
@@ -76,7 +78,7 @@ impl Story {
     fn disturb(&mut self) {
         let mut nodes = self.shuffled_nodes();
         nodes.truncate(self.chance.pick(&[1, 1, 2]));
-        let (harm, mend, name): (fn(&mut World, _), fn(&mut World, _), _) = match self.chance.within(0..7) {
+        let (harm, mend, name): (Step, Step, _) = match self.chance.within(0..7) {
             0 => (World::kill, World::start, "kill"),
             1 => (World::cut_power, World::start, "power cut"),
             2 => (World::pause, World::unpause, "pause"),
