@@ -7,6 +7,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use bytes::BytesMut;
+use runnel_proto::packing::Client;
 use runnel_proto::wire::{Call, Empty, Request, request};
 use runnel_proto::{NodeId, ShardId, frame};
 
@@ -110,6 +111,7 @@ pub(crate) struct Connection {
     pub unheard: Vec<u32>,
     /// The start of a frame whose end has not arrived.
     pub received: BytesMut,
+    pub packing: Client,
     /// What belongs to no session. It goes first.
     requests: VecDeque<request::Kind>,
     /// The shards that may have something to send. They take turns.
@@ -136,6 +138,7 @@ impl Connection {
             offered: 0,
             unheard: Vec::new(),
             received: BytesMut::new(),
+            packing: Client::default(),
             requests: VecDeque::new(),
             shards: VecDeque::new(),
             due: None,

@@ -10,6 +10,7 @@ pub mod clock;
 pub mod control;
 pub mod excuse;
 pub mod identity;
+pub mod packing;
 pub mod peer;
 pub mod placement;
 pub mod quotas;

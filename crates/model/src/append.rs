@@ -25,7 +25,7 @@ use crate::message::Stored;
 /// A message without headers seldom takes more beside its body and its name.
 const USUAL_ENVELOPE_BYTES: usize = 32;
 
-const HAS_PRODUCER: u8 = 1;
+pub(crate) const HAS_PRODUCER: u8 = 1;
 const HAS_EXPECTED_LAST: u8 = 2;
 const HAS_EXPECTED_UNREAD: u8 = 4;
 const HAS_EXPECTED_GENERATION: u8 = 8;
@@ -173,6 +173,11 @@ impl<'a> Append<'a> {
         let steers_turn = flags & STEERS_TURN != 0;
         let has_reserve = flags & HAS_RESERVE != 0;
         Ok(Append { key, terms, expected_generation, effects, steers_turn, has_reserve, messages: reader.0 })
+    }
+
+    /// Its messages, each after its length.
+    pub(crate) fn encoded_messages(&self) -> &'a [u8] {
+        self.messages
     }
 
     /// The skipped message, if this stands for an operator's `skip`.

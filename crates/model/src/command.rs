@@ -201,7 +201,7 @@ pub enum Change<'a> {
     },
 }
 
-mod tag {
+pub(crate) mod tag {
     pub const OPEN: u8 = 1;
     pub const FORGET: u8 = 2;
     pub const TOPICS: u8 = 3;

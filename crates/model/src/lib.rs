@@ -21,6 +21,7 @@ pub mod handles;
 pub mod ids;
 pub mod message;
 pub mod notes;
+pub mod packing;
 pub mod read_queue;
 pub mod shares;
 pub mod stats;

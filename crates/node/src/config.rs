@@ -38,6 +38,8 @@ pub struct Config {
     pub http_address: String,
     /// What it may fail together with. Empty leaves its zone as the cluster has it.
     pub zone: String,
+    /// It neither packs frames nor lets others pack those that they send it.
+    pub no_packing: bool,
     /// How many shards a new cluster gets.
     pub shards: Option<u32>,
     /// The memory budget of the channel tables.

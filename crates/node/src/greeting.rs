@@ -95,6 +95,9 @@ pub struct Greeting {
     /// From a node that is still looking: the newest disk format that it reads. Releases of format 8 state none.
     #[prost(uint32, tag = "88")]
     pub newest_format: u32,
+    /// From a member: it understands [packed frames](runnel_cluster::packing).
+    #[prost(bool, tag = "4130")]
+    pub unpacks: bool,
 }
 
 impl Greeting {

@@ -12,6 +12,7 @@ mod frames;
 mod intake;
 mod nodes;
 mod output;
+mod packing;
 mod poller;
 mod relaying;
 mod traffic;
@@ -81,6 +82,8 @@ pub struct Network {
     welcomed: usize,
     totals: Totals,
     traffic: traffic::Traffic,
+    packs: bool,
+    packing_reviewed_at: Instant,
     intake: Arc<Intake>,
     /// What the broker was last told.
     was_short_of_buffers: bool,
@@ -144,6 +147,8 @@ impl Network {
             welcomed: 0,
             totals: Totals::default(),
             traffic: Default::default(),
+            packs: !config.no_packing,
+            packing_reviewed_at: clock.now(),
             intake: Intake::new(&config.limits),
             was_short_of_buffers: false,
             own_ip,
@@ -420,6 +425,7 @@ impl Network {
     pub fn sweep(&mut self, broker: &mut Node) {
         self.hurry(broker);
         self.review_traffic(broker);
+        self.review_packing(broker);
         self.tell_held_back(broker);
         self.close_stalled(broker);
         self.recount_buffered(broker);

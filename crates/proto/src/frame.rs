@@ -21,9 +21,9 @@ use crate::{Code, Error, varint};
 pub const PREAMBLE_BYTES: usize = 8;
 
 const MAGIC: &[u8; 6] = b"RUNNEL";
-const LENGTH_BYTES: usize = 4;
+pub(crate) const LENGTH_BYTES: usize = 4;
 /// Field 1, length-delimited.
-const ITEM_TAG: u8 = 0x0a;
+pub(crate) const ITEM_TAG: u8 = 0x0a;
 /// A frame takes no further items past this size, which leaves room for the largest item.
 const FULL_FRAME_BYTES: usize = 256 << 10;
 
@@ -205,15 +205,18 @@ pub fn items<T: Message + Default>(frame: Bytes) -> Items<T> {
     Items { rest: frame, item: PhantomData }
 }
 
-/// Takes all whole frames off `received`, and gives their items to `take`. Each string of bytes in those has an allocation
-/// of its own, so it can be kept for long, and `received` can be used again.
-pub fn take_copied_items<T: Message + Default>(
+/// The items of one frame. Each string of bytes in them has an allocation of its own, so it can be kept for long.
+pub fn copied_items<T: Message + Default>(frame: &[u8]) -> Items<T, &[u8]> {
+    Items { rest: frame, item: PhantomData }
+}
+
+/// Takes all whole frames off `received`, and gives them to `take`. Its memory can then be used again.
+pub fn take_all(
     received: &mut BytesMut,
-    mut take: impl FnMut(T),
+    mut take: impl FnMut(&[u8]) -> Result<(), Error>,
 ) -> Result<(), Error> {
     while let Some(length) = complete_length(received, MAX_FRAME_BYTES)? {
-        let mut items = Items { rest: &received[LENGTH_BYTES..][..length], item: PhantomData };
-        let result = items.try_for_each(|item| item.map(&mut take));
+        let result = take(&received[LENGTH_BYTES..][..length]);
         match LENGTH_BYTES + length {
             end if end == received.len() => received.clear(),
             end => received.advance(end),

@@ -125,7 +125,7 @@ impl<'a> Fields<'a> {
     }
 
     #[inline(always)]
-    fn fixed32(&mut self, field: u16) -> Option<u32> {
+    pub fn fixed32(&mut self, field: u16) -> Option<u32> {
         if !self.take_key(field, FIXED32) {
             return Some(0);
         }

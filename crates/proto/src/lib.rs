@@ -16,6 +16,7 @@ pub mod grants;
 mod ids;
 pub mod limits;
 pub mod name;
+pub mod packing;
 mod position;
 pub mod timing;
 mod topics;

@@ -90,6 +90,11 @@ pub struct Settings {
     /// The most threads for shards and sockets. The load decides how many run [default: three for every four cores]
     #[arg(long, env = "RUNNEL_WORKERS", value_name = "N")]
     pub workers: Option<NonZeroUsize>,
+    // This saves about a tenth of a busy node's CPU. It is off because the bytes between zones cost far more in a cloud.
+    // Turn it on where that traffic is free (journal 4130).
+    /// Send whole messages between zones and to clients, which takes more bytes and less CPU
+    #[arg(long, env = "RUNNEL_NO_PACKING")]
+    pub no_packing: bool,
     // This lets a test with little load run several workers, and move everything between them. It is off because it only
     // costs time (journal 1441). Turn it on to test a change to the workers.
     /// For tests: change the number of workers and their shares at random, ten times a second
@@ -352,6 +357,7 @@ impl Settings {
     /// `has_variable` says whether an environment variable has a value, since a switch that is off does not show why.
     fn or(mut self, mut fallback: Settings, has_variable: impl Fn(&str) -> bool) -> Settings {
         fallback.insecure &= !has_variable("RUNNEL_INSECURE");
+        fallback.no_packing &= !has_variable("RUNNEL_NO_PACKING");
         fallback.alone &= !has_variable("RUNNEL_ALONE");
         fallback.open_metrics &= !has_variable("RUNNEL_OPEN_METRICS");
         // An empty variable must not hide the file's value, or the node would run alone, in no zone or unguarded.
@@ -402,6 +408,7 @@ impl Settings {
             log_format: self.log_format.or(fallback.log_format),
             shards: self.shards.or(fallback.shards),
             cache_bytes: self.cache_bytes.or(fallback.cache_bytes),
+            no_packing: self.no_packing || fallback.no_packing,
             insecure: self.insecure || fallback.insecure,
             tls: self.tls.or(fallback.tls),
             tls_cert: self.tls_cert.or(fallback.tls_cert),
@@ -525,6 +532,7 @@ fn configure(settings: Settings) -> Result<runnel_node::Config> {
     let usual = runnel_model::config::Config::default();
     Ok(runnel_node::Config {
         tls: settings.credentials()?,
+        no_packing: settings.no_packing,
         insecure: settings.insecure,
         limits: settings.limits(),
         token_keys: settings.verifier()?,

@@ -441,6 +441,7 @@ export interface Hello {
   relayedFor: string[];
   takesDiffs: boolean;
   lacksTopics: boolean;
+  unpacks: boolean;
 }
 
 export interface Welcome {
@@ -2173,6 +2174,7 @@ function createBaseHello(): Hello {
     relayedFor: [],
     takesDiffs: false,
     lacksTopics: false,
+    unpacks: false,
   };
 }
 
@@ -2232,6 +2234,9 @@ export const Hello: MessageFns<Hello> = {
     }
     if (message.lacksTopics !== false) {
       writer.uint32(30240).bool(message.lacksTopics);
+    }
+    if (message.unpacks !== false) {
+      writer.uint32(33040).bool(message.unpacks);
     }
     return writer;
   },
@@ -2361,6 +2366,14 @@ export const Hello: MessageFns<Hello> = {
             }
 
             message.lacksTopics = reader.bool();
+            continue;
+          }
+          case 4130: {
+            if (tag !== 33040) {
+              break;
+            }
+
+            message.unpacks = reader.bool();
             continue;
           }
         }

@@ -7,6 +7,7 @@ use bytes::{Bytes, BytesMut};
 use mio::net::TcpStream;
 use mio::{Interest, Registry, Token};
 use runnel_proto::frame::{self, Caller};
+use runnel_proto::packing;
 use runnel_proto::wire::{Request, request};
 use runnel_tls::Tls;
 use rustls::ClientConnection;
@@ -19,6 +20,7 @@ pub struct Connection {
     unsent: Vec<u8>,
     /// Plain bytes that have yet to be taken as frames.
     received: BytesMut,
+    packing: packing::Client,
 }
 
 impl Connection {
@@ -43,6 +45,7 @@ impl Connection {
             requests: frame::Writer::default(),
             unsent: vec![],
             received: BytesMut::new(),
+            packing: packing::Client::default(),
         };
         connection.enqueue(Caller::Client.preamble().to_vec())?;
         Ok(connection)
@@ -58,7 +61,7 @@ impl Connection {
 
     /// Writes as much as the socket takes.
     pub fn flush(&mut self) -> io::Result<()> {
-        let frames = self.requests.take();
+        let frames = self.packing.pack(self.requests.take());
         self.enqueue(frames)?;
         if !self.unsent.is_empty() {
             match self.socket.write(&self.unsent) {
@@ -86,7 +89,7 @@ impl Connection {
     }
 
     pub fn next_frame(&mut self) -> Result<Option<Bytes>, runnel_proto::Error> {
-        frame::split(&mut self.received)
+        frame::split(&mut self.received)?.map(|frame| self.packing.unpack(frame)).transpose()
     }
 
     fn enqueue(&mut self, plain: Vec<u8>) -> io::Result<()> {

@@ -133,6 +133,7 @@ impl Routing {
             name: format!("agent-{number}"),
             cluster_id: stage.description.id,
             access_token: stage.access.token(number as usize).unwrap_or_default().to_owned(),
+            unpacks: true,
             ..Hello::default()
         };
         let hellos: Vec<Hello> = share.items(stage.scenario.agents as u64).map(hello).collect();

@@ -41,6 +41,7 @@ impl Machine {
                 .unwrap_or(0),
             cluster_version: self.cluster.as_ref().map_or(0, |cluster| cluster.version),
             takes_diffs: true,
+            unpacks: true,
             lacks_topics: self.cluster.as_ref().is_some_and(|cluster| cluster.hides_topics),
             access_token: token.0.clone(),
             relay_to: match connection.target {
@@ -130,9 +131,11 @@ impl Machine {
         let mut writer = frame::Writer::default();
         while writer.len() < FULL_WRITE_BYTES && self.put_next(id, &mut writer) {}
         if writer.is_empty() {
-            None
-        } else if std::mem::replace(&mut self.connections.get_mut(id)?.preamble_sent, true) {
-            Some(writer.take())
+            return None;
+        }
+        let connection = self.connections.get_mut(id)?;
+        if std::mem::replace(&mut connection.preamble_sent, true) {
+            Some(connection.packing.pack(writer.take()))
         } else {
             Some([&frame::Caller::Client.preamble()[..], &writer.take()].concat())
         }
@@ -235,8 +238,10 @@ impl Machine {
         id: ConnectionId,
         received: &mut BytesMut,
     ) -> Result<(), Error> {
-        while let Some(frame) = frame::split(received)? {
-            let mut events = frame::items(frame);
+        while let Some(frame) = frame::split(received)?
+            && let Some(connection) = self.connections.get_mut(id)
+        {
+            let mut events = frame::items(connection.packing.unpack(frame)?);
             loop {
                 events.pass_plain(|event| self.handle_plain_event(now, id, event));
                 let Some(event) = events.next() else { break };

@@ -11,8 +11,10 @@ use runnel_engine::Node;
 use runnel_engine::Verified;
 use runnel_model::ids::{ConnectionId, SubjectId};
 use runnel_model::shares::is_short;
+use runnel_proto::wire::{Hello, Request, request};
 use runnel_proto::{Code, Error, frame};
 
+use super::packing::ClientPacking;
 use super::{Network, Party, key_of};
 use crate::acceptor::Admitted;
 use crate::greeting::{self, Greeting, NOT_A_NODE};
@@ -96,8 +98,13 @@ impl Network {
         if self.refuse_if_full(key, broker) {
             return Ok(false);
         }
-        frame::items(frame)
-            .try_for_each(|request| request.map(|request| broker.handle_request(id, request)))?;
+        for request in frame::items::<Request>(frame) {
+            let request = request?;
+            if let Some(request::Kind::Hello(Hello { unpacks: true, .. })) = request.kind {
+                self.connections.at(key).packing.get_or_insert_with(ClientPacking::new);
+            }
+            broker.handle_request(id, request);
+        }
         self.note_welcome(key, id, broker);
         Ok(true)
     }

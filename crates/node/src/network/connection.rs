@@ -9,14 +9,17 @@ use std::time::Instant;
 
 use mio::event::Event;
 use parking_lot::{Mutex, MutexGuard};
+use runnel_cluster::packing::Items;
 use runnel_cluster::peer::Lane;
 use runnel_model::ids::ConnectionId;
+use runnel_proto::packing::Unpacker;
 use runnel_proto::{Error, NodeId};
 use slab::Slab;
 
 use super::Broker;
 use super::frames::Rest;
 use super::intake::Admission;
+use super::packing::ClientPacking;
 use crate::limits::{KEY_BITS, Share};
 use crate::link::Link;
 use crate::lobby::Ticket;
@@ -91,6 +94,12 @@ pub(super) struct Connection {
     pub lane: Lane,
     /// It is with a node of another zone.
     pub crosses_zones: bool,
+    /// The other node understands packed frames.
+    pub peer_unpacks: bool,
+    /// For the other node's frames, once it has packed one.
+    pub unpacker: Option<Box<Unpacker<Items>>>,
+    /// If it is a client's that understands packed frames.
+    pub packing: Option<Box<ClientPacking>>,
     pub heard_at: Instant,
     /// Until it has proved who it is.
     pub ticket: Option<Ticket>,
@@ -133,6 +142,9 @@ impl Connection {
             dialled,
             lane: Lane::Main,
             crosses_zones: false,
+            peer_unpacks: false,
+            unpacker: None,
+            packing: None,
             heard_at: now,
             ticket: None,
             is_welcomed: false,
@@ -219,7 +231,11 @@ impl Connection {
     fn unstage(&mut self) {
         if !self.staged.is_empty() {
             self.cost += SYSTEM_CALL_BYTES + self.staged.len();
-            self.link.outlet.push(std::mem::take(&mut self.staged));
+            let frames = std::mem::take(&mut self.staged);
+            self.link.outlet.push(match &mut self.packing {
+                Some(packing) => packing.pack(frames),
+                None => frames,
+            });
         }
     }
 

@@ -21,6 +21,7 @@ use super::connection::{Connection, Ending, Party};
 use super::intake::Reservation;
 use super::poller::tell_progress;
 use super::{Broker, Network, Poller};
+use crate::limits::Share;
 use crate::time_slice::{self, TimeSlice};
 
 /// The most of one frame that is passed to the broker at once, unless a single item is larger.
@@ -142,8 +143,20 @@ impl Poller {
         broker: &mut impl Broker,
     ) -> Result<(), Error> {
         let reservation = connection.take_reservation();
+        let wire_bytes = frame.len();
+        let frame = match &mut connection.packing {
+            Some(packing) => packing.unpack(frame)?,
+            None => frame,
+        };
+        // A client's share of the node goes by its calls, however few bytes they have come in.
+        let saved = frame.len().saturating_sub(wire_bytes);
+        if saved > 0 {
+            connection.cost += saved;
+            self.senders.count(id, connection.share.as_ref().map(Share::subject), saved);
+        }
+        let has_room = saved == 0 || self.parsed < 2 * SLICE_BYTES;
         let mut rest = Rest { bytes: frame.len(), items: frame::items(frame), reservation };
-        if rest.bytes <= SLICE_BYTES && !self.time_slice.is_over() {
+        if has_room && rest.bytes <= SLICE_BYTES && !self.time_slice.is_over() {
             self.parsed += rest.slice(|requests| broker.handle_request(id, requests))?;
         }
         self.postpone(key, connection, rest);

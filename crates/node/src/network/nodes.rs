@@ -18,6 +18,7 @@ use runnel_proto::frame::{self, Caller};
 use runnel_proto::{Error, NodeId};
 
 use super::connection::MAX_BACKLOG_BYTES;
+use super::packing::LinkPacking;
 use super::{Dialled, Network, Party};
 use crate::greeting::Greeting;
 use crate::growth;
@@ -44,6 +45,8 @@ pub(super) struct PeerLink {
     pub outlet: Arc<Outlet>,
     /// While one worker is writing, the frames that others have left for it to write too.
     left_for_writer: Mutex<Option<Vec<Vec<u8>>>>,
+    /// Only the worker that is writing locks it, so frames are sent in the order in which they are packed.
+    pub packing: Mutex<LinkPacking>,
 }
 
 impl PeerLink {
@@ -57,7 +60,8 @@ impl PeerLink {
             }
             none => *none = Some(Vec::new()),
         }
-        self.outlet.push(frames);
+        let push = |frames| _ = self.outlet.push(self.packing.lock().pack(frames));
+        push(frames);
         let mut is_good = true;
         loop {
             is_good &= self.outlet.flush().is_ok_and(|unsent| unsent < MAX_BACKLOG_BYTES);
@@ -65,7 +69,7 @@ impl PeerLink {
             let Some(more) = left.take().filter(|more| !more.is_empty()) else { return is_good };
             *left = Some(Vec::new());
             drop(left);
-            more.into_iter().for_each(|frames| _ = self.outlet.push(frames));
+            more.into_iter().for_each(push);
         }
     }
 }
@@ -148,8 +152,13 @@ impl Network {
         }
         let lane = if greeting.is_for_clock { Lane::Clock } else { connection.lane };
         (connection.party, connection.lane) = (Party::Node(node), lane);
-        let link =
-            PeerLink { key, outlet: connection.link.outlet.clone(), left_for_writer: Mutex::default() };
+        connection.peer_unpacks = greeting.unpacks;
+        let link = PeerLink {
+            key,
+            outlet: connection.link.outlet.clone(),
+            left_for_writer: Mutex::default(),
+            packing: Mutex::default(),
+        };
         self.establish(key);
         // Both ends prefer the link that the lower node dialled, so that replies carry TCP's
         // acknowledgments. The other falls silent, and is closed.
@@ -191,6 +200,7 @@ impl Network {
             node: self.node.0,
             identity: Some(broker.identity()),
             heard: Some(broker.heard_of(to)),
+            unpacks: self.packs,
             ..Greeting::default()
         }
     }

@@ -17,6 +17,7 @@ use mio::unix::SourceFd;
 use mio::{Events, Interest, Poll, Registry, Token};
 use runnel_cluster::peer::Lane;
 use runnel_engine::Node;
+use runnel_proto::packing::{MAX_SLOTS, Unpacker, is_packed};
 use runnel_proto::{Error, NodeId, frame};
 
 use super::connection::{Connection, Ending, Party};
@@ -69,10 +70,12 @@ pub struct Poller {
     /// The time that this part of the step has.
     pub(super) time_slice: TimeSlice,
     overload: Overload,
-    senders: Senders,
+    pub(super) senders: Senders,
     scratch: Vec<u8>,
     /// Other nodes' frames are received in this, so that it stays in the processor's cache.
     spare_for_nodes: BytesMut,
+    /// What another node's last packed frame stood for.
+    unpacked: Vec<u8>,
     /// Clients that have staged output.
     pub(super) to_write: Vec<usize>,
     pub(super) has_large_write: bool,
@@ -116,6 +119,7 @@ impl Poller {
             senders: Senders::default(),
             scratch: vec![0; READ_BYTES],
             spare_for_nodes: BytesMut::new(),
+            unpacked: Vec::new(),
             to_write: Vec::new(),
             has_large_write: false,
             is_write_due: false,
@@ -368,7 +372,17 @@ impl Poller {
             }
             Party::Node(node) => {
                 let received = &mut connection.link.received;
-                frame::take_copied_items(received, |item| broker.handle_peer(node, item))?;
+                frame::take_all(received, |frame| {
+                    let mut frame: &[u8] = frame;
+                    if is_packed(frame) {
+                        let unpacker =
+                            connection.unpacker.get_or_insert_with(|| Box::new(Unpacker::new(MAX_SLOTS)));
+                        unpacker.unpack_into(frame, &mut self.unpacked)?;
+                        frame = &self.unpacked;
+                    }
+                    frame::copied_items(frame)
+                        .try_for_each(|item| item.map(|item| broker.handle_peer(node, item)))
+                })?;
                 if received.is_empty() && !received.try_reclaim(MAX_SPARE_BYTES) {
                     self.spare_for_nodes = std::mem::take(received);
                 }

@@ -35,6 +35,11 @@ fn are_apart(cluster: &Cluster, one: NodeId, other: NodeId) -> bool {
     zone(one).zip(zone(other)).is_some_and(|(one, other)| one != other)
 }
 
+/// Whether any member is known to be in another zone than `node`.
+pub(super) fn has_other_zones(cluster: &Cluster, node: NodeId) -> bool {
+    cluster.members.iter().any(|member| are_apart(cluster, node, NodeId(member.id)))
+}
+
 impl Network {
     pub(super) fn review_traffic(&mut self, broker: &Node) {
         for (_, connection) in self.connections.iter_mut() {

@@ -92,6 +92,34 @@ fn every_token_arrives_and_every_shard_serves_while_shards_split_and_a_node_is_k
 }
 
 #[test]
+fn events_are_packed_between_zones_and_arrive_through_splits_kills_and_pauses() {
+    let faults = r#"faults = [
+        { at = "1s", do = "split", node = "all" },
+        { at = "2s", do = "kill", node = 2, for = "1s" },
+        { at = "5s", do = "pause", node = 1, for = "4s" },
+        { at = "10s", do = "restart", node = 3 },
+    ]"#;
+    let settings = ["nodes=3", "warm_up=3s", "measure=14s", r#"serve_args=["--shards=3"]"#, faults];
+    assert_all_arrived(&figures_of(&mut small("tokens-events", &settings)));
+
+    // A body has 135 B on average. Without zones it goes whole, though agents could unpack it.
+    let [apart, together] = ["zones=3", "zones=0"].map(|zones| {
+        figures_of(&mut small("tokens-events", &["nodes=3", zones, "warm_up=4s", "measure=4s"]))
+    });
+    let sent = |figures: &Value, counter: &str| {
+        figures["counters"][counter].as_f64().unwrap() / figures["counters"]["sends"].as_f64().unwrap()
+    };
+    assert!(
+        sent(&apart, "bytes_from_clients") < 135.0 && sent(&apart, "bytes_to_clients") < 135.0,
+        "{apart}"
+    );
+    assert!(
+        sent(&together, "bytes_from_clients") > 170.0 && sent(&together, "bytes_to_other_zones") == 0.0,
+        "{together}"
+    );
+}
+
+#[test]
 fn a_split_that_waits_for_a_majority_does_not_keep_the_nodes_from_being_healed() {
     let faults = r#"faults = [
         { at = "0s", do = "kill", node = 1, for = "2s" },

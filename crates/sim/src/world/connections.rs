@@ -17,6 +17,7 @@ use runnel_shard::Relay;
 use super::ClientId;
 use super::nodes::{Input, ProcessId, items};
 use super::output::ClientFrames;
+use super::packing::ClientPacking;
 use super::{Event, World};
 use crate::agenda::millis;
 use crate::setup::Setup;
@@ -49,6 +50,7 @@ struct Connection {
     /// What is on its way, by direction.
     pieces: [VecDeque<Piece>; 2],
     bytes_to_client: usize,
+    packing: ClientPacking,
 }
 
 impl Connection {
@@ -121,7 +123,16 @@ impl World {
         // Where there is no machine, nothing ever answers.
         let Some(node) = self.resolve(address) else { return id };
         let (process, relays, pieces) = Default::default();
-        let connection = Connection { client, name, node, process, relays, pieces, bytes_to_client: 0 };
+        let connection = Connection {
+            client,
+            name,
+            node,
+            process,
+            relays,
+            pieces,
+            bytes_to_client: 0,
+            packing: ClientPacking::new(id),
+        };
         self.connections.all.insert(id, connection);
         self.put(id, Direction::ToNode, Piece::Open);
         id
@@ -174,12 +185,13 @@ impl World {
         if is_frozen || self.connections.stalled.contains(&(client, connection.first_node(), direction)) {
             return;
         }
-        let Some(piece) = connection.pieces[direction as usize].pop_front() else { return };
+        let Some(mut piece) = connection.pieces[direction as usize].pop_front() else { return };
         if direction == Direction::ToNode {
             return self.reaches_node(id, node, process, piece);
         }
-        if let Piece::Bytes(bytes) = &piece {
+        if let Piece::Bytes(bytes) = &mut piece {
             connection.bytes_to_client -= bytes.len();
+            *bytes = connection.packing.pack(std::mem::take(bytes));
             match connection.relays.len() {
                 0 => {}
                 1 => self.coverage.reach("packets_relayed"),
@@ -268,7 +280,14 @@ impl World {
             }
             Piece::Bytes(bytes) if running.is_some() && running == accepted_by => {
                 let frames = bytes.strip_prefix(&Caller::Client.preamble()).unwrap_or(&bytes);
-                self.post(node, Input::Requests(id, items(frames)));
+                let requests = self
+                    .connections
+                    .all
+                    .get_mut(&id)
+                    .expect("it has just been used")
+                    .packing
+                    .requests(frames);
+                self.post(node, Input::Requests(id, requests));
             }
             _ if self.node(node).has_power => self.put(id, Direction::ToClient, Piece::Close),
             _ => {}

@@ -44,6 +44,7 @@ pub struct Links {
     /// Of the chunks that each node has been sent for shards that were moving to it. Only those may be throttled.
     moved_bytes: BTreeMap<NodeId, u64>,
     last_arrival: BTreeMap<(NodeId, NodeId, Lane), Moment>,
+    packing: super::packing::LinkPacking,
 }
 
 impl World {
@@ -60,6 +61,7 @@ impl World {
     pub(super) fn write_to_nodes(&mut self, from: NodeId, frames: Vec<(NodeId, Lane, Vec<u8>)>) {
         for (to, lane, bytes) in frames {
             self.digest(&bytes);
+            self.links.packing.check(from, to, &bytes);
             let mut items: Vec<Item> = items(&bytes);
             if self.links.uninformed.contains(&to) {
                 items.retain(|item| !matches!(item.kind, Some(Kind::Cluster(_) | Kind::ClusterDiff(_))));

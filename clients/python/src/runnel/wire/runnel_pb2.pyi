@@ -214,7 +214,7 @@ class Unheard(_message.Message):
     def __init__(self, nodes: _Optional[_Iterable[int]] = ...) -> None: ...
 
 class Hello(_message.Message):
-    __slots__ = ("client", "name", "cluster_id", "cluster_version", "access_token", "relay_to", "relay_hops", "relay_id", "hung_up_of", "relayed_by", "relayed_for", "takes_diffs", "lacks_topics")
+    __slots__ = ("client", "name", "cluster_id", "cluster_version", "access_token", "relay_to", "relay_hops", "relay_id", "hung_up_of", "relayed_by", "relayed_for", "takes_diffs", "lacks_topics", "unpacks")
     CLIENT_FIELD_NUMBER: _ClassVar[int]
     NAME_FIELD_NUMBER: _ClassVar[int]
     CLUSTER_ID_FIELD_NUMBER: _ClassVar[int]
@@ -228,6 +228,7 @@ class Hello(_message.Message):
     RELAYED_FOR_FIELD_NUMBER: _ClassVar[int]
     TAKES_DIFFS_FIELD_NUMBER: _ClassVar[int]
     LACKS_TOPICS_FIELD_NUMBER: _ClassVar[int]
+    UNPACKS_FIELD_NUMBER: _ClassVar[int]
     client: bytes
     name: str
     cluster_id: int
@@ -241,7 +242,8 @@ class Hello(_message.Message):
     relayed_for: _containers.RepeatedScalarFieldContainer[str]
     takes_diffs: bool
     lacks_topics: bool
-    def __init__(self, client: _Optional[bytes] = ..., name: _Optional[str] = ..., cluster_id: _Optional[int] = ..., cluster_version: _Optional[int] = ..., access_token: _Optional[str] = ..., relay_to: _Optional[int] = ..., relay_hops: _Optional[int] = ..., relay_id: _Optional[int] = ..., hung_up_of: _Optional[int] = ..., relayed_by: _Optional[_Iterable[int]] = ..., relayed_for: _Optional[_Iterable[str]] = ..., takes_diffs: bool = ..., lacks_topics: bool = ...) -> None: ...
+    unpacks: bool
+    def __init__(self, client: _Optional[bytes] = ..., name: _Optional[str] = ..., cluster_id: _Optional[int] = ..., cluster_version: _Optional[int] = ..., access_token: _Optional[str] = ..., relay_to: _Optional[int] = ..., relay_hops: _Optional[int] = ..., relay_id: _Optional[int] = ..., hung_up_of: _Optional[int] = ..., relayed_by: _Optional[_Iterable[int]] = ..., relayed_for: _Optional[_Iterable[str]] = ..., takes_diffs: bool = ..., lacks_topics: bool = ..., unpacks: bool = ...) -> None: ...
 
 class Welcome(_message.Message):
     __slots__ = ("node", "cluster", "routes", "expires_in")
