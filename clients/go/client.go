@@ -69,12 +69,38 @@ func (c *Client) Send(ctx context.Context, channel string, body []byte, headers 
 // CloseChannel closes a channel behind the sends made before, and returns its last position.
 // Later sends are refused with CHANNEL_CLOSED, and each holder's loop ends after the last message.
 func (c *Client) CloseChannel(ctx context.Context, channel string) (Position, error) {
-	closing := &wire.Append{Form: &wire.Form{Closed: true}}
-	closed, err := c.ask(ctx, channel, &wire.Call{Kind: &wire.Call_Append{Append: closing}}, nil)
-	if closed.failure != nil {
-		c.engine.report(func() { c.engine.commands.Seen(closed.id) })
+	return c.appendNothing(ctx, channel, &wire.Append{Form: &wire.Form{Closed: true}})
+}
+
+// A Form is what a channel is made with. Its zero value is that of a channel which a send has made.
+type Form struct {
+	// ContentType is what readers over HTTP get, such as "application/json". Without one, their events are in base64.
+	ContentType string
+	// TTL lets the channel go after so long without activity, if that is sooner than its topic would.
+	TTL time.Duration
+	// AbandonAfter closes the channel after so long without a message, so that its readers do not wait for a dead writer.
+	AbandonAfter time.Duration
+}
+
+// Create makes an empty channel, and returns its last position. If the channel exists in this form, that changes nothing.
+// If it exists in another, the call is refused with OTHER_FORM.
+func (c *Client) Create(ctx context.Context, channel string, form Form) (Position, error) {
+	if form.TTL < 0 || form.AbandonAfter < 0 {
+		return Position{}, refusal(wire.Code_BAD_REQUEST, "a form's spans must not be negative")
 	}
-	return positionFrom(closed.answer.GetAppended().GetEnd()), err
+	wanted := &wire.Form{ContentType: form.ContentType, AbandonAfter: millis(form.AbandonAfter)}
+	if form.TTL != 0 {
+		wanted.Expiry = &wire.Form_Ttl{Ttl: millis(form.TTL)}
+	}
+	return c.appendNothing(ctx, channel, &wire.Append{Mode: wire.Append_NEW, Form: wanted})
+}
+
+func (c *Client) appendNothing(ctx context.Context, channel string, terms *wire.Append) (Position, error) {
+	appended, err := c.ask(ctx, channel, &wire.Call{Kind: &wire.Call_Append{Append: terms}}, nil)
+	if appended.failure != nil {
+		c.engine.report(func() { c.engine.commands.Seen(appended.id) })
+	}
+	return positionFrom(appended.answer.GetAppended().GetEnd()), err
 }
 
 func (e *engine) OnUnmet(id uint64, cause, _ []byte) {

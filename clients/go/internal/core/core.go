@@ -16,12 +16,8 @@ import (
 //go:embed core.wasm
 var program []byte
 
-var runtime = sync.OnceValue(func() wazero.Runtime { return wazero.NewRuntime(context.Background()) })
-
-// compiled translates the program to machine code, once for all clients of a process.
-var compiled = sync.OnceValues(func() (wazero.CompiledModule, error) {
-	return runtime().CompileModule(context.Background(), program)
-})
+// compiled has the program as machine code, once for all clients of a process.
+var compiled = sync.OnceValues(func() (compiledProgram, error) { return compile(cacheFolder()) })
 
 // A Core is one client's machine. It is not safe for concurrent use.
 type Core struct {
@@ -32,11 +28,11 @@ type Core struct {
 
 // New returns a core whose first command must be Start.
 func New() (*Core, error) {
-	code, err := compiled()
+	program, err := compiled()
 	if err != nil {
 		return nil, err
 	}
-	module, err := runtime().InstantiateModule(context.Background(), code, wazero.NewModuleConfig().WithName(""))
+	module, err := program.runtime.InstantiateModule(context.Background(), program.code, wazero.NewModuleConfig().WithName(""))
 	if err != nil {
 		return nil, err
 	}
