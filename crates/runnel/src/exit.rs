@@ -41,7 +41,23 @@ impl std::fmt::Display for PartlyDone {
     }
 }
 
+/// A signal has stopped a command, which has first said how far it had got.
+#[derive(Debug)]
+pub struct Interrupted(pub tokio::signal::unix::SignalKind);
+
+impl std::fmt::Display for Interrupted {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.write_str("interrupted")
+    }
+}
+
+impl std::error::Error for Interrupted {}
+
 pub fn report(error: &anyhow::Error) -> ExitCode {
+    if let Some(Interrupted(signal)) = error.downcast_ref() {
+        // As a shell reports any other program that the signal has ended.
+        return ExitCode::from(128 + signal.as_raw_value() as u8);
+    }
     if error.is::<ReaderGone>() {
         return ExitCode::from(READER_GONE);
     }

@@ -10,7 +10,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use foldhash::HashMap;
 use runnel_proto::wire::Header;
-use runnel_proto::{Error, Position, limits};
+use runnel_proto::{Code, Error, Position, limits};
 
 use super::Machine;
 use crate::agenda::{CallId, Ending, Output, WriterId};
@@ -106,6 +106,8 @@ struct Writer {
     /// All that have.
     failed: Vec<CallId>,
     is_released: bool,
+    /// Whether its sends' endings go to the driver as well.
+    reports_sends: bool,
     room_waits: Vec<CallId>,
     flushes: Vec<Flush>,
 }
@@ -133,6 +135,7 @@ impl Machine {
             failure: None,
             failed: Vec::new(),
             is_released: false,
+            reports_sends: false,
             room_waits: Vec::new(),
             flushes: Vec::new(),
         };
@@ -172,6 +175,31 @@ impl Machine {
         let send = Operation::Send(writer.channel.clone(), body, headers);
         self.make_call(now, deadline, send, Some(writing));
         self.settle_writers();
+    }
+
+    /// Like [`write`](Self::write), but the message is also a call with an ending of its own, as are all of the writer's from now
+    /// on. It is refused if the writer has failed.
+    pub fn write_as_call(
+        &mut self,
+        now: Instant,
+        deadline: Instant,
+        id: WriterId,
+        body: Bytes,
+        headers: Vec<Header>,
+    ) -> CallId {
+        let call = CallId(self.last_call + 1);
+        self.writer(id).reports_sends = true;
+        if self.has_failed(id) {
+            let caller = self.new_caller(deadline);
+            self.refuse(
+                caller,
+                false,
+                Error::new(Code::EarlierSendRefused, "an earlier message of the writer has failed"),
+            );
+        } else {
+            self.write(now, deadline, id, body, headers);
+        }
+        call
     }
 
     /// Fails a writer with a message that the driver has refused itself.
@@ -244,10 +272,11 @@ impl Machine {
             flush.unanswered -= 1;
             flush.last = flush.last.max(position);
         }
+        let reports_sends = writer.reports_sends;
         if writer.is_released || !writer.room_waits.is_empty() || !writer.flushes.is_empty() {
             self.writers.unsettled.push(id);
         }
-        if self.config.reports_writes {
+        if reports_sends || self.config.reports_writes {
             self.agenda.emit(Output::Ended(send, ending));
         }
     }

@@ -209,3 +209,21 @@ fn a_flush_a_later_call_and_closing_do_not_wait_for_the_flush_interval() {
         assert_eq!(stage.calls()[0].number, 3);
     }
 }
+
+#[test]
+fn a_message_that_is_a_call_is_refused_behind_one_that_ended_as_unknown() {
+    let (mut stage, writer) = writing(config());
+    let send = |stage: &mut Stage| {
+        let call = stage.machine.write_as_call(stage.now, stage.deadline(), writer, "a".into(), Vec::new());
+        stage.settle();
+        stage.wait(5);
+        call
+    };
+    let [first, second] = [(); 2].map(|()| send(&mut stage));
+    stage.answer(1, 2, sent(1));
+    assert_eq!(stage.ending(first), &Ending::Done(Ok(Reply::Sent(at(1)))));
+    stage.wait(DEADLINE_MS);
+    assert!(matches!(stage.ending(second), Ending::Done(Err(runnel_client_core::Failure::Unknown(_)))));
+    let third = send(&mut stage);
+    assert!(matches!(stage.ending(third), Ending::Done(Err(it)) if it.code() == Code::EarlierSendRefused));
+}

@@ -70,6 +70,16 @@ impl Writer {
         async { if let Some(room) = room { room.await } else { Ok(()) } }
     }
 
+    /// Like [`write_with_headers`](Self::write_with_headers), but answers with the message's own outcome and position, and
+    /// does not wait for room. Unlike a client's send, it is refused behind one whose outcome was unknown.
+    #[must_use = "bound the messages under way by awaiting them"]
+    pub fn send(&mut self, body: impl Into<Bytes>, headers: Vec<Header>) -> Pending<Position> {
+        let body = body.into();
+        Pending::new(&self.handle, self.patience, SENT, |state, now, deadline| {
+            state.machine.write_as_call(now, deadline, self.id, body, headers)
+        })
+    }
+
     /// Answers once all that has been written is synced on 2 of 3 replicas, with the last message's position.
     /// That is [`Position::START`] if there was none.
     #[must_use = "only this says whether the messages were stored"]

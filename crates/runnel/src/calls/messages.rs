@@ -1,20 +1,23 @@
 //! `send`, `consume` and `read`. `consume` commits a message only after it has written it out.
 
 use std::ffi::OsString;
-use std::io::{self, BufRead, IsTerminal, Read as _};
+use std::io::{self, IsTerminal, Read as _};
 use std::os::unix::ffi::OsStringExt;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
+use futures_util::FutureExt;
 use runnel_client::limits::{MAX_MESSAGE_BYTES, MAX_PAGE_ITEMS};
 use runnel_client::{Client, Failure, Header, Hold, HoldEvent, Message, Paused, Pending, Position, Start};
 use serde_json::json;
 use tokio::signal::unix::{SignalKind, signal};
+use tokio::task::coop::unconstrained;
 
 use super::channel::describe_pause;
 use super::connection::{Connection, Named};
 use super::json;
+use super::printout::Printout;
 use crate::output::{self, note, printable};
-use crate::{exit, units};
+use crate::units;
 
 /// Standard input may be endless, and one byte too many is enough for a refusal.
 const MOST_INPUT_BYTES: u64 = MAX_MESSAGE_BYTES as u64 + 1;
@@ -84,49 +87,30 @@ pub async fn send(args: Send, connection: &Connection) -> Result<()> {
     let calls = async |client: &Client| {
         let send = async |body: Vec<u8>| {
             let position = client.send_with_headers(args.named.channel(), body, args.headers.clone()).await?;
-            connection.answer(
-                units::position(position),
-                json!({ "outcome": "ok", "position": position.to_string() }),
-            )
+            output::write(describe_sent(position, connection).as_bytes())
         };
         if let Some(body) = args.body {
             return send(body.into_vec()).await;
         }
-        let mut input = io::stdin().lock();
-        if input.is_terminal() {
+        if io::stdin().is_terminal() {
             note!("Reading from the terminal. End with Ctrl-D.");
         }
-        if !args.lines {
-            let mut body = vec![];
-            input.take(MOST_INPUT_BYTES).read_to_end(&mut body).context("reading standard input")?;
-            return send(body).await;
+        if args.lines {
+            return super::lines::send(client, args.named.channel(), &args.headers, connection).await;
         }
-        // One at a time, so that no line gets in behind one that was refused.
-        let mut stored = 0_u64;
-        while let Some(line) = next_line(&mut input, stored == 0).context("reading standard input")? {
-            send(line).await.map_err(|error| match stored {
-                0 => error,
-                _ => exit::after_effect(error, format!("the input is stored up to line {stored}")),
-            })?;
-            stored += 1;
-        }
-        Ok(())
+        let mut body = vec![];
+        io::stdin().take(MOST_INPUT_BYTES).read_to_end(&mut body).context("reading standard input")?;
+        send(body).await
     };
     connection.with_client(calls).await
 }
 
-/// A line without its LF or CRLF, and the first one without a byte-order mark.
-fn next_line(input: impl BufRead, is_first: bool) -> Result<Option<Vec<u8>>> {
-    const MARK: &[u8] = "\u{feff}".as_bytes();
-    let mut line = vec![];
-    input.take(MOST_INPUT_BYTES + MARK.len() as u64 + 1).read_until(b'\n', &mut line)?;
-    let mut line = line.as_slice();
-    if is_first {
-        ensure!(!matches!(line, [0xff, 0xfe, ..] | [0xfe, 0xff, ..]), "it is in UTF-16; save it as UTF-8");
-        line = line.strip_prefix(MARK).unwrap_or(line);
+/// The line that `send` prints for a message that is stored.
+pub fn describe_sent(position: Position, connection: &Connection) -> String {
+    match connection.json {
+        true => format!("{}\n", json!({ "outcome": "ok", "position": position.to_string() })),
+        false => units::position(position) + "\n",
     }
-    let body = line.strip_suffix(b"\r\n").or(line.strip_suffix(b"\n")).unwrap_or(line);
-    Ok((!line.is_empty()).then(|| body.to_vec()))
 }
 
 pub async fn consume(args: Consume, connection: &Connection) -> Result<()> {
@@ -157,17 +141,29 @@ async fn follow(
     connection: &Connection,
 ) -> Result<()> {
     explain_silence(&hold.held().paused);
-    let mut printed = 0;
-    while args.limit.is_none_or(|limit| printed < limit) {
-        match hold.next_event().await {
-            HoldEvent::Message(message) => {
-                let line = render(&message, args.raw, connection);
-                // On a thread of its own, so that Ctrl-C works while the reader is stuck.
-                tokio::task::spawn_blocking(move || output::write(&line)).await??;
-                printed += 1;
-                if !args.no_commit {
-                    *last_commit = Some(hold.commit(message.position));
+    let (mut left, mut taken) = (args.limit.unwrap_or(u64::MAX), None);
+    while left > 0 {
+        let event = match taken.take() {
+            Some(event) => event,
+            None => hold.next_event().await,
+        };
+        match event {
+            HoldEvent::Message(first) => {
+                let mut printout = Printout::default();
+                taken = Some(HoldEvent::Message(first));
+                while let Some(HoldEvent::Message(message)) = &taken {
+                    printout.add(message.position, &render(message, args.raw, connection));
+                    left -= 1;
+                    let wants_more = left > 0 && !printout.is_full();
+                    // Without the budget of the task, which would end a printout after 128 messages.
+                    taken = wants_more.then(|| unconstrained(hold.next_event()).now_or_never()).flatten();
                 }
+                let commit = |position| {
+                    if !args.no_commit {
+                        *last_commit = Some(hold.commit(position));
+                    }
+                };
+                printout.write(commit).await?;
             }
             HoldEvent::HandedBack(held) => explain_silence(&held.paused),
             HoldEvent::Finished(_) => {
@@ -193,21 +189,26 @@ pub async fn read(args: Read, connection: &Connection) -> Result<()> {
     let from = args.from.map(|position| Start::Next { position, generation: args.generation.unwrap_or(0) });
     let start = from.or(args.since.map(Start::Since)).or(args.last.map(Start::Last));
     let calls = async |client: &Client| {
-        let mut start = start.unwrap_or(Start::Oldest);
+        let ask = |start, left: u64| {
+            client.read_some(args.named.channel(), start, left.min(MAX_PAGE_ITEMS.into()) as u32)
+        };
         let mut left = args.limit.unwrap_or(u64::MAX).min(args.last.unwrap_or(u64::MAX));
         // The end as it was at first, or a busy channel would be read for ever.
-        let mut first_end = None;
+        let (mut asked, mut first_end) = (ask(start.unwrap_or(Start::Oldest), left), None);
         loop {
-            let page =
-                client.read_some(args.named.channel(), start, left.min(MAX_PAGE_ITEMS.into()) as u32).await?;
+            let page = asked.await?;
             let end = *first_end.get_or_insert(page.end);
-            for message in page.messages.iter().take_while(|message| message.position <= end) {
-                output::write(&render(message, args.raw, connection))?;
-            }
             left = left.saturating_sub(page.messages.len() as u64);
-            match page.next_start() {
-                Some(next @ Start::Next { position, .. }) if left > 0 && position <= end => start = next,
-                _ => return Ok(()),
+            let is_wanted =
+                |next: &Start| matches!(next, Start::Next { position, .. } if left > 0 && *position <= end);
+            let next = page.next_start().filter(is_wanted).map(|next| ask(next, left));
+            let messages = page.messages.iter().take_while(|message| message.position <= end);
+            output::write(
+                &Vec::from_iter(messages.map(|message| render(message, args.raw, connection))).concat(),
+            )?;
+            match next {
+                Some(next) => asked = next,
+                None => return Ok(()),
             }
         }
     };

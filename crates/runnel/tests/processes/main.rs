@@ -55,6 +55,7 @@ mod http_holds;
 mod leases;
 mod light_generator;
 mod lineages;
+mod lines;
 mod live_reads;
 mod metrics;
 #[cfg(target_os = "linux")]

@@ -1,0 +1,98 @@
+//! `send --lines` and `consume` with many lines at once: their order, and what a failure leaves.
+
+use std::io::Read;
+use std::process::{Command, Stdio};
+
+use rustix::process::{Pid, Signal, kill_process};
+
+use crate::harness::program::{Ended, Running, run, runnel};
+use crate::harness::*;
+
+const COUNT: u64 = 50_000;
+
+fn lines(count: u64) -> String {
+    (1..=count).map(|number| format!("{number}\n")).collect()
+}
+
+fn command(cluster: &Cluster, words: &str) -> Command {
+    runnel(&format!("{words} --servers {}", cluster.servers()))
+}
+
+fn feed(cluster: &Cluster, input: String, words: &str) -> Running {
+    Running::start_with_input(&mut command(cluster, words), input.into())
+}
+
+#[track_caller]
+fn number_after(ended: &Ended, words: &str) -> u64 {
+    let rest = ended.stderr.split_once(words).unwrap_or_else(|| panic!("{}", ended.stderr)).1;
+    rest.split(|it: char| !it.is_ascii_digit()).next().unwrap().parse().unwrap()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn lines_keep_their_order_through_a_failover() {
+    let mut cluster = Cluster::start(3);
+    let leader = cluster.leader(cluster.client().await.locate("log").unwrap().shard).await;
+    let mut sender = feed(&cluster, lines(COUNT), "send log --lines --deadline 60s");
+    sender.read_until("\n");
+    cluster.kill(leader).unwrap();
+    assert!(sender.end().await.ok().ends_with(&format!("-{COUNT}\n")));
+    assert!(run(&mut command(&cluster, &format!("consume log --raw -n {COUNT}"))).await.ok() == lines(COUNT));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn whatever_stops_send_names_the_lines_that_are_stored() {
+    let cluster = Cluster::start(3);
+    let stored = async |words: &str| run(&mut command(&cluster, &format!("read {words} --raw"))).await.ok();
+    run(&mut command(&cluster, "topic create small --max-message-bytes 100")).await.ok();
+    for (topic, bytes) in [("small", 101), ("default", 3 << 20)] {
+        let input = format!("{}{}\n{}", lines(9_999), "x".repeat(bytes), lines(COUNT));
+        let ended = feed(&cluster, input, &format!("send log --lines -t {topic}")).end().await;
+        assert_eq!(ended.failed(1, "stored up to line 9999,").stdout.lines().count(), 9_999);
+        assert!(stored(&format!("log -t {topic}")).await == lines(9_999));
+    }
+
+    let mut sender = Running::start_interactive(&mut command(&cluster, "send stopped --lines"));
+    sender.type_line(lines(COUNT).trim_end());
+    sender.read_until("\n");
+    sender.signal(Signal::INT);
+    let ended = sender.read_errors_until("Stopped");
+    let count = number_after(&Ended { stderr: ended, ..sender.end().await.failed(130, "") }, "up to line ");
+    assert!(stored("stopped").await == lines(count));
+
+    let mut sender = Running::start_interactive(&mut command(&cluster, "send frozen --lines --deadline 5s"));
+    sender.type_line("1");
+    sender.read_until("\n");
+    cluster.nodes().for_each(|node| cluster.pause(node).unwrap());
+    sender.type_line("2\n3\n4");
+    let ended = sender.end().await.failed(4, "is stored up to line 1;");
+    cluster.nodes().for_each(|node| cluster.resume(node).unwrap());
+    let (most, stored) = (number_after(&ended, "may be stored up to line "), stored("frozen").await);
+    assert!(stored.starts_with("1\n") && lines(most).starts_with(&stored), "{stored}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn consume_commits_no_more_than_a_stuck_or_closed_pipe_has_taken() {
+    let cluster = Cluster::start(1);
+    let client = cluster.client().await;
+    let committed =
+        async |name| client.inspect(name).await.unwrap().groups[0].committed.unwrap_or_default().seq;
+    for name in ["stuck", "closed"] {
+        feed(&cluster, lines(COUNT), &format!("send {name} --lines")).end().await.ok();
+        let mut consume = command(&cluster, &format!("consume {name} --raw"));
+        let mut child = consume.stdout(Stdio::piped()).spawn().unwrap();
+        let (mut pipe, mut taken) = (child.stdout.take().unwrap(), String::new());
+        until("the pipe has something", async || rustix::io::ioctl_fionread(&pipe).unwrap() > 32 << 10).await;
+        if name == "stuck" {
+            kill_process(Pid::from_child(&child), Signal::INT).unwrap();
+            assert!(child.wait().unwrap().success());
+            pipe.read_to_string(&mut taken).unwrap();
+            assert!(taken.ends_with('\n') && lines(COUNT).starts_with(&taken));
+        } else {
+            drop(pipe);
+            assert_eq!(child.wait().unwrap().code(), Some(141));
+            // A pipe holds 64 KiB.
+            taken = lines(COUNT)[..64 << 10].into();
+        }
+        assert!((1..=taken.lines().count() as u64).contains(&committed(name).await), "{name}");
+    }
+}
