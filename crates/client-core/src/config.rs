@@ -44,6 +44,8 @@ pub struct Config {
     /// Whether each send stands alone: it fails no other send, and does not wait out an overload.
     /// `Builder::independent_sends` says why it is off, and when to turn it on (journal 174).
     pub independent_sends: bool,
+    /// A busy client's appends wait for each other. `Builder::gather_appends` says why it is off (journal 4171).
+    pub gathers_appends: bool,
     /// A loan that arrives this long after it was asked for is given back. This is for applications that are not told
     /// [`Lent::asked`](crate::Lent::asked).
     pub borrow_timeout: Duration,
@@ -63,6 +65,7 @@ impl Default for Config {
             max_queued_calls: 1 << 18,
             max_queued_bytes: 128 << 20,
             independent_sends: false,
+            gathers_appends: false,
             borrow_timeout: Duration::MAX,
             reports_writes: false,
         }

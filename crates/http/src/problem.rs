@@ -36,6 +36,12 @@ impl Problem {
         Problem::new(StatusCode::SERVICE_UNAVAILABLE, message)
     }
 
+    /// In how many seconds to try again, if that may help.
+    pub fn retry_after(&self) -> Option<u32> {
+        matches!(self.status, StatusCode::TOO_MANY_REQUESTS | StatusCode::SERVICE_UNAVAILABLE)
+            .then_some(self.retry_seconds)
+    }
+
     pub fn with_code(self, code: &'static str) -> Problem {
         Problem { code, ..self }
     }
@@ -81,11 +87,9 @@ impl IntoResponse for Problem {
     fn into_response(self) -> Response {
         let body = Json(json!({ "code": self.code, "error": self.message }));
         let mut response = (self.status, body).into_response();
-        let advice = match self.status {
-            StatusCode::UNAUTHORIZED => (header::WWW_AUTHENTICATE, HeaderValue::from_static("Bearer")),
-            StatusCode::TOO_MANY_REQUESTS | StatusCode::SERVICE_UNAVAILABLE => {
-                (header::RETRY_AFTER, self.retry_seconds.into())
-            }
+        let advice = match (self.status, self.retry_after()) {
+            (StatusCode::UNAUTHORIZED, _) => (header::WWW_AUTHENTICATE, HeaderValue::from_static("Bearer")),
+            (_, Some(seconds)) => (header::RETRY_AFTER, seconds.into()),
             _ => return response,
         };
         response.headers_mut().insert(advice.0, advice.1);

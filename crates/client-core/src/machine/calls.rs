@@ -23,6 +23,9 @@ use crate::time::Instant;
 
 /// A call with at least so much time left gets no timer until a sweep finds it unanswered, which few are.
 const DISTANT_DEADLINE: Duration = SWEEP.saturating_mul(4);
+/// With more unanswered calls than this, another append is likely to come within [`APPEND_LINGER`].
+const BUSY_CALLS: usize = 16;
+const APPEND_LINGER: Duration = Duration::from_millis(2);
 
 impl Machine {
     /// Makes a call, which takes its place in the order now. It ends by `deadline` with an
@@ -157,6 +160,14 @@ impl Machine {
         let departure = match (call.caller, call.writer) {
             (Some(caller), Some(writer)) if caller.deadline > now + DISTANT_DEADLINE => {
                 self.writers.departure(writer, now, caller.deadline - DISTANT_DEADLINE)
+            }
+            (Some(caller), None)
+                if self.config.gathers_appends
+                    && self.queued.calls > BUSY_CALLS
+                    && matches!(call.wire.kind, Some(Kind::Append(_)))
+                    && caller.deadline > now + DISTANT_DEADLINE =>
+            {
+                Departure::Enlisted(Haste::By(now + APPEND_LINGER))
             }
             _ if can_linger => Departure::Enlisted(Haste::By(now + LINGER)),
             _ => Departure::Enlisted(Haste::Now),

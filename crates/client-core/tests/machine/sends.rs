@@ -522,3 +522,17 @@ fn a_failed_send_that_nobody_looks_at_is_logged() {
     stage.machine.abort();
     assert_eq!(["kept alone", "unknown", "last"].map(is_logged), [true; 3]);
 }
+
+#[test]
+fn a_gateway_s_appends_wait_for_each_other_only_while_it_is_busy() {
+    let mut stage = open(Config { independent_sends: true, gathers_appends: true, ..config() });
+    let mut leave_at_once = 0;
+    for _ in 0..20 {
+        let append = runnel_client_core::Operation::Append("chat".into(), Box::default());
+        stage.machine.call(stage.now, stage.deadline(), append);
+        stage.settle();
+        leave_at_once += stage.calls().len();
+    }
+    stage.wait(2);
+    assert_eq!((leave_at_once, stage.calls().len()), (16, 4));
+}

@@ -171,6 +171,15 @@ impl Builder {
         self
     }
 
+    /// While many calls are unanswered, has each append wait up to 2 ms, so that those of unrelated tasks share a packet.
+    ///
+    /// That saves a gateway and the leaders CPU. It is off because an application's own appends mostly come in bursts,
+    /// which share packets anyway, and would only wait. Turn it on where each comes from a request of its own (journal 4171).
+    pub fn gather_appends(mut self) -> Builder {
+        self.config.gathers_appends = true;
+        self
+    }
+
     /// Starts the client and returns at once. Its calls wait for the cluster, up to their deadlines.
     ///
     /// # Panics

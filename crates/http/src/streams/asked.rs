@@ -14,7 +14,7 @@ use runnel_node::audit::Purpose;
 use runnel_proto::name;
 
 use super::caller::Caller;
-use super::{Streams, audited, headers};
+use super::{Streams, audited, batch, headers};
 use crate::audit::{self, Origin};
 use crate::listener::Exchange;
 use crate::{Config, Problem, access};
@@ -66,10 +66,8 @@ impl Asked {
         })?;
         exchange.trust();
 
-        name::check_label("topic", &topic)?;
-        name::check_channel(&name)?;
-        if name.split(|&byte| byte == b'/').next() == Some(RESERVED) {
-            return Err(Problem::new(StatusCode::NOT_IMPLEMENTED, "subscriptions are not supported"));
+        if uri.path() != batch::PATH {
+            check_names(&topic, &name)?;
         }
         if headers::FORK.iter().any(|&name| headers.contains_key(name)) {
             return Err(Problem::new(StatusCode::NOT_IMPLEMENTED, "forks are not supported"));
@@ -121,6 +119,30 @@ impl Asked {
             Some(payer) => channel.on_behalf_of(&payer),
             None => channel,
         })
+    }
+
+    /// The channel that a line of a batch names, if the caller may send to it. Each refusal goes to the audit log.
+    pub fn channel_of_line(&self, topic: &Bytes, name: &Bytes) -> Result<Channel, Problem> {
+        self.caller.check(Action::Send, Scope::Channel(topic, name)).inspect_err(|error| {
+            let origin =
+                Origin { subject: self.caller.subject(), address: self.exchange.address, via: "http" };
+            let act = audited::act(&self.method, self.family, (topic, name), &[]);
+            audit::report(&self.config, origin, act, Some(error));
+        })?;
+        let channel = Channel::new(name.clone()).in_topic(topic.clone());
+        Ok(self.caller.payer().iter().fold(channel, Channel::on_behalf_of))
+    }
+
+    /// Refuses the headers and parameters that a batch's sender would take to apply to its lines.
+    pub fn check_batch_head(&self) -> Result<(), Problem> {
+        let headers = self.headers.keys().map(HeaderName::as_str).filter(|name| name.starts_with("stream-"));
+        let parameters = self.parameters.iter().map(|(key, _)| key.as_str());
+        match headers.chain(parameters.filter(|&key| key != "access_token")).next() {
+            Some(name) => {
+                Err(Problem::bad_request(format!("a batch takes no {name}; each line has its own terms")))
+            }
+            None => Ok(()),
+        }
     }
 
     /// Tells the audit log of a refusal, of a call that needs `admin`, and of an administrator's read.
@@ -175,6 +197,16 @@ impl Asked {
             _ => Err(Problem::bad_request(format!("the header {name} may be given once, and in ASCII"))),
         }
     }
+}
+
+/// Refuses names that no stream can have.
+pub fn check_names(topic: &[u8], name: &[u8]) -> Result<(), Problem> {
+    name::check_label("topic", topic)?;
+    name::check_channel(name)?;
+    if name.split(|&byte| byte == b'/').next() == Some(RESERVED) {
+        return Err(Problem::new(StatusCode::NOT_IMPLEMENTED, "subscriptions are not supported"));
+    }
+    Ok(())
 }
 
 fn only<'p>(parameters: &'p [(String, String)], name: &str) -> Result<Option<&'p str>, Problem> {

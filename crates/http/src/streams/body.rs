@@ -25,8 +25,16 @@ const MODEST_BYTES: [usize; 2] = [8 * BEGINNING_BYTES, 2 * MAX_MESSAGE_BYTES];
 const MESSAGE_BYTES: usize = 2 * size_of::<wire::Send>();
 const PATIENCE: Duration = Duration::from_secs(30);
 
-#[derive(Default)]
-pub struct Bodies(Mutex<[Shares; 2]>);
+pub struct Bodies {
+    rooms: Mutex<[Shares; 2]>,
+    capacities: [usize; 2],
+}
+
+impl Default for Bodies {
+    fn default() -> Bodies {
+        Bodies::new(ROOM_BYTES)
+    }
+}
 
 /// Keep it for as long as the bytes are in use.
 pub struct Received<'b> {
@@ -41,7 +49,7 @@ pub struct Received<'b> {
 
 impl Drop for Received<'_> {
     fn drop(&mut self) {
-        for (room, taken) in self.bodies.0.lock().iter_mut().zip(self.taken) {
+        for (room, taken) in self.bodies.rooms.lock().iter_mut().zip(self.taken) {
             room.count(self.subject, -(taken as isize));
         }
     }
@@ -61,7 +69,7 @@ impl Received<'_> {
     /// Gives back all room that has been made since the body was received.
     pub fn release_extra_room(&mut self) {
         let beginning = self.own_bytes.min(BEGINNING_BYTES);
-        let (mut rooms, kept) = (self.bodies.0.lock(), [beginning, self.own_bytes - beginning]);
+        let (mut rooms, kept) = (self.bodies.rooms.lock(), [beginning, self.own_bytes - beginning]);
         for (at, room) in rooms.iter_mut().enumerate() {
             room.count(self.subject, kept[at] as isize - self.taken[at] as isize);
         }
@@ -72,10 +80,10 @@ impl Received<'_> {
         let full =
             || Error::new(Code::Overloaded, "the node is receiving all that it can; try again shortly");
         let beginning = bytes.min(BEGINNING_BYTES);
-        let (mut rooms, wanted) = (self.bodies.0.lock(), [beginning, bytes - beginning]);
+        let (mut rooms, wanted) = (self.bodies.rooms.lock(), [beginning, bytes - beginning]);
         for (at, room) in rooms.iter_mut().enumerate() {
             let more = wanted[at] - self.taken[at];
-            if more > 0 && !room.admits(self.subject, more, ROOM_BYTES, MODEST_BYTES[at]) {
+            if more > 0 && !room.admits(self.subject, more, self.bodies.capacities[at], MODEST_BYTES[at]) {
                 return Err(full());
             }
             room.count(self.subject, more as isize);
@@ -86,6 +94,16 @@ impl Received<'_> {
 }
 
 impl Bodies {
+    /// With so many bytes for what follows the bodies' beginnings.
+    pub fn new(room_bytes: usize) -> Bodies {
+        Bodies { rooms: Mutex::default(), capacities: [ROOM_BYTES, room_bytes] }
+    }
+
+    /// An empty body, through which its owner can make room.
+    pub fn nothing(&self, subject: SubjectId) -> Received<'_> {
+        Received { bytes: Bytes::new(), bodies: self, subject, taken: [0; 2], own_bytes: 0 }
+    }
+
     pub async fn receive(
         &self,
         subject: SubjectId,
@@ -98,13 +116,7 @@ impl Bodies {
         if length > Some(max_bytes) {
             return Err(too_large(max_bytes));
         }
-        if headers.get_all(header::CONTENT_ENCODING).iter().any(|encoding| encoding != "identity") {
-            return Err(Problem::new(StatusCode::UNSUPPORTED_MEDIA_TYPE, "send the body uncompressed"));
-        }
-        if has_other_transfer_coding(headers) {
-            let why = "Transfer-Encoding can only be chunked; send the body uncompressed";
-            return Err(Problem::new(StatusCode::NOT_IMPLEMENTED, why));
-        }
+        check_codings(headers)?;
         timeout(PATIENCE, self.gather(subject, body.into_data_stream(), max_bytes))
             .await
             .map_err(|_| late())?
@@ -117,10 +129,7 @@ impl Bodies {
         mut pieces: BodyDataStream,
         max_bytes: usize,
     ) -> Result<Received<'_>, Problem> {
-        let (mut bytes, mut received) = (
-            Vec::new(),
-            Received { bytes: Bytes::new(), bodies: self, subject, taken: [0; 2], own_bytes: 0 },
-        );
+        let (mut bytes, mut received) = (Vec::new(), self.nothing(subject));
         while let Some(piece) = pieces.next().await {
             let piece = piece.map_err(|_| Problem::bad_request("the body broke off"))?;
             if bytes.len() + piece.len() > max_bytes {
@@ -138,6 +147,18 @@ impl Bodies {
 /// It takes no room, which those who may only consume could otherwise fill.
 pub async fn is_empty(body: Body) -> Result<bool, Problem> {
     timeout(PATIENCE, axum::body::to_bytes(body, 0)).await.map(|bytes| bytes.is_ok()).map_err(|_| late())
+}
+
+/// Refuses a compressed body.
+pub fn check_codings(headers: &HeaderMap) -> Result<(), Problem> {
+    if headers.get_all(header::CONTENT_ENCODING).iter().any(|encoding| encoding != "identity") {
+        return Err(Problem::new(StatusCode::UNSUPPORTED_MEDIA_TYPE, "send the body uncompressed"));
+    }
+    if has_other_transfer_coding(headers) {
+        let why = "Transfer-Encoding can only be chunked; send the body uncompressed";
+        return Err(Problem::new(StatusCode::NOT_IMPLEMENTED, why));
+    }
+    Ok(())
 }
 
 /// hyper accepts any list of transfer codings that ends in `chunked`, and decodes only that last one.

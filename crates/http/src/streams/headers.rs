@@ -16,6 +16,7 @@ pub const EXPIRES_AT: HeaderName = HeaderName::from_static("stream-expires-at");
 pub const ABANDON_AFTER: HeaderName = HeaderName::from_static("stream-abandon-after");
 pub const ABANDONED: HeaderName = HeaderName::from_static("stream-abandoned");
 pub const COMMITTED: HeaderName = HeaderName::from_static("stream-committed");
+pub const STORED: HeaderName = HeaderName::from_static("stream-stored");
 pub const PRODUCER_ID: HeaderName = HeaderName::from_static("producer-id");
 pub const PRODUCER_EPOCH: HeaderName = HeaderName::from_static("producer-epoch");
 pub const PRODUCER_SEQ: HeaderName = HeaderName::from_static("producer-seq");
@@ -36,7 +37,7 @@ pub fn value(text: impl ToString) -> HeaderValue {
 
 /// Decimal digits, with no sign and no needless zero.
 pub fn number(text: &str) -> Option<u64> {
-    text.parse().ok().filter(|number: &u64| *number <= MAX_NUMBER && number.to_string() == text)
+    text.parse().ok().filter(|number| *number <= MAX_NUMBER && (text == "0" || !text.starts_with(['0', '+'])))
 }
 
 /// An RFC 3339 time, in milliseconds since 1970. One that is earlier is as much in the past as 1970 is.

@@ -8,6 +8,7 @@ use serde::de::{Deserializer, SeqAccess, Visitor};
 use serde_json::value::RawValue;
 
 use super::headers::essence;
+use crate::Problem;
 
 pub fn is_json(content_type: &str) -> bool {
     essence(content_type).eq_ignore_ascii_case("application/json")
@@ -18,12 +19,30 @@ pub fn text(body: &[u8]) -> &[u8] {
     body.strip_prefix("\u{feff}".as_bytes()).unwrap_or(body)
 }
 
+/// Refuses a body that begins with the byte-order mark of UTF-16, as PowerShell saves text.
+pub fn check_not_utf16(body: &[u8]) -> Result<(), Problem> {
+    match body {
+        [0xff, 0xfe, ..] | [0xfe, 0xff, ..] => {
+            Err(Problem::bad_request("the body is in UTF-16; send it as UTF-8"))
+        }
+        _ => Ok(()),
+    }
+}
+
+/// A body's lines that are not blank, each with its number. To JSON, the CR of a CRLF is white space.
+pub fn lines(body: &[u8]) -> impl Iterator<Item = (usize, &[u8])> + Send {
+    let mut start = 0;
+    let ends = memchr::memchr_iter(b'\n', body).chain([body.len()]);
+    let lines = ends.map(move |end| &body[std::mem::replace(&mut start, end + 1)..end]);
+    (1..).zip(lines).filter(|(_, line)| !line.trim_ascii().is_empty())
+}
+
 /// The elements of an array, or else the one value, if they are few enough for one append.
-pub fn split(body: &Bytes) -> Result<Vec<Bytes>, Error> {
-    let mut values = Vec::new();
+pub fn split<T>(body: &Bytes, wrap: impl Fn(Bytes) -> T) -> Result<Vec<T>, Error> {
+    let mut values = Vec::with_capacity(1);
     for_each_value(body, |value| {
         if values.len() <= limits::MAX_APPENDED {
-            values.push(body.slice_ref(value));
+            values.push(wrap(body.slice_ref(value)));
         }
     })?;
     if values.len() > limits::MAX_APPENDED {
@@ -92,6 +111,10 @@ mod tests {
     use serde_json::{Value, json};
 
     use super::*;
+
+    fn split(body: &Bytes) -> Result<Vec<Bytes>, Error> {
+        super::split(body, |value| value)
+    }
 
     #[test]
     fn values_keep_their_bytes() {

@@ -5,10 +5,12 @@
 
 mod asked;
 mod audited;
+mod batch;
 mod body;
 mod caller;
 mod chunk;
 mod clients;
+mod compression;
 mod extensions;
 mod headers;
 mod json;
@@ -22,10 +24,14 @@ mod parts;
 mod preconditions;
 mod queues;
 mod read;
+mod receipt;
 mod seam;
+mod series;
 mod tally;
+mod terms;
 mod trace;
 mod turns;
+mod upload;
 mod write;
 
 use std::sync::Arc;
@@ -53,6 +59,7 @@ pub struct Streams {
     tally: Tally,
     tokens: caller::Tokens,
     bodies: body::Bodies,
+    batches: body::Bodies,
     feeds: Arc<live::Feeds>,
     reads: queues::Queues,
 }
@@ -64,11 +71,8 @@ impl Streams {
     }
 
     /// Whether a quota could refuse one of the caller's writes.
-    fn has_quota(&self, asked: &Asked) -> bool {
-        asked
-            .caller
-            .payer()
-            .is_some_and(|payer| self.config.vitals.ledger().limits_writes(&payer, asked.topic()))
+    fn has_quota(&self, caller: &caller::Caller, topic: &[u8]) -> bool {
+        caller.payer().is_some_and(|payer| self.config.vitals.ledger().limits_writes(&payer, topic))
     }
 }
 
@@ -79,10 +83,12 @@ pub fn routes(config: Arc<Config>, tally: Tally, threads: usize) -> Router {
         tally,
         tokens: caller::Tokens::new(config.token_keys.clone()),
         bodies: body::Bodies::default(),
+        batches: body::Bodies::new(batch::ROOM_BYTES),
         feeds: Arc::default(),
         reads: queues::Queues::default(),
     };
     Router::new()
+        .route("/v1/batch", any(guard_and_answer))
         .route("/v1/stream/{*channel}", any(guard_and_answer))
         .route("/v1/topics/{topic}/{*channel}", any(guard_and_answer))
         .with_state(Arc::new(streams))
@@ -98,7 +104,7 @@ async fn guard_and_answer(State(streams): State<Arc<Streams>>, request: Request)
     access::confine(response)
 }
 
-async fn answer(streams: &Streams, request: Request) -> Result<Response, Problem> {
+async fn answer(streams: &Arc<Streams>, request: Request) -> Result<Response, Problem> {
     let (head, body) = leftovers::clear_away(request).into_parts();
     // What arrives of a body is kept until somebody takes it, and those of other methods are never asked for.
     let body = Some(body).filter(|_| matches!(head.method, Method::PUT | Method::POST)).unwrap_or_default();
@@ -110,16 +116,27 @@ async fn answer(streams: &Streams, request: Request) -> Result<Response, Problem
             Err(refusal)
         };
     }
+    if asked.uri.path() == batch::PATH {
+        return batch::append(streams.clone(), asked, body).await;
+    }
     if let Some(call) = extensions::call(&asked)? {
         preconditions::allow_only(&asked.headers, &[])?;
         return extensions::make_call(streams, &asked, call, body).await;
     }
     match asked.method {
         Method::PUT => write::create(streams, &asked, body).await,
+        Method::POST if asked.flag("streaming")? => Box::pin(upload::append(streams, &asked, body)).await,
         Method::POST => write::append(streams, &asked, body).await,
         Method::DELETE => write::delete(streams, &asked).await,
         Method::HEAD => read::head(streams, &asked).await,
-        Method::GET => live::resume(streams, &asked, get(streams, &asked)).await,
+        Method::GET => {
+            let response = Box::pin(live::resume(streams, &asked, get(streams, &asked))).await?;
+            // Many live readers may share one answer, which each would compress by itself.
+            Ok(match asked.parameter("live") {
+                Ok(None) => Box::pin(compression::compress(&asked.headers, response)).await,
+                _ => response,
+            })
+        }
         _ => {
             let problem = Problem::new(StatusCode::METHOD_NOT_ALLOWED, format!("a stream takes {METHODS}"));
             Ok(([(header::ALLOW, METHODS)], problem).into_response())

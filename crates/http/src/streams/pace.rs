@@ -6,11 +6,11 @@
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use runnel_client::{Appended, Channel, Client, Code, Failure, Outcome, wire};
+use runnel_client::{Append, Appended, Channel, Client, Code, Error, Failure, Outcome, wire};
 use tokio::time::Instant;
 
 use super::Streams;
-use super::asked::Asked;
+use super::caller::Caller;
 use super::trace::Traced;
 
 const PATIENCE: Duration = Duration::from_secs(10);
@@ -19,23 +19,31 @@ const STEP: Duration = Duration::from_millis(100);
 /// The pause after a refusal that does not say when to try again.
 const USUAL_PAUSE: Duration = Duration::from_secs(1);
 
+/// Whether an append waits. Only a token's subject has a pace, and a single message is held only to a quota.
+pub fn is_awaited(caller: &Caller, has_quota: bool, append: &Append) -> bool {
+    append.producer.is_some() && (append.messages.len() > 1 && caller.payer().is_some() || has_quota)
+}
+
+/// Whether a refusal is worth waiting out.
+pub fn may_pass(error: &Error) -> bool {
+    error.is_transient() || error.code() == Code::LimitReached
+}
+
 /// A node that is stopping has no time to wait for a rate, so the append then goes without being held to one.
 pub async fn append(
     streams: &Streams,
-    asked: &Asked,
+    caller: &Caller,
     client: &Client,
     channel: &Channel,
     append: Traced,
 ) -> Outcome<Appended> {
     let (deadline, mut channel, mut pause_for_readers) = (Instant::now() + PATIENCE, channel.clone(), STEP);
-    let mut payer = asked.caller.payer();
+    let mut payer = caller.payer();
     let without_rates =
         |channel: Channel, payer| channel.on_behalf_of(&wire::Payer { skips_rates: true, ..payer });
     loop {
         let error = match append.clone().make(client, &channel).await {
-            Err(Failure::Refused(error)) if error.is_transient() || error.code() == Code::LimitReached => {
-                error
-            }
+            Err(Failure::Refused(error)) if may_pass(&error) => error,
             outcome => return outcome,
         };
         let pause = match error.retry_delay() {

@@ -30,7 +30,7 @@ const _: () = assert!(BODY_BYTES / "1,".len() / PART_ELEMENTS < MAX_PARTS as usi
 /// limit on what is unread could refuse the same later part at each repeat, which without a producer would store the
 /// first ones again and again. The topic of `/v1/stream/` has no such limit, since it has no groups.
 pub fn are_allowed(terms: &Append, family: Family) -> bool {
-    terms.form.as_ref().is_some_and(|form| json::is_json(&form.content_type))
+    super::terms::is_json(terms)
         && terms.order.is_empty()
         && terms.expected_last.is_none()
         && (terms.producer.is_some() || family == Family::Stream)
@@ -55,13 +55,13 @@ pub async fn append(
     terms: Append,
 ) -> Result<Appended, Problem> {
     let (parts, mut has_stored, mut answer) = (cut(&body.bytes)?, false, Appended::default());
-    let (client, has_quota) = (&streams.client(asked)?, streams.has_quota(asked));
+    let (client, has_quota) = (&streams.client(asked)?, streams.has_quota(&asked.caller, asked.topic()));
     for (index, range) in parts.iter().enumerate() {
         let has_more_parts = index + 1 < parts.len();
         let part = async {
             let array = Bytes::from([b"[", &body.bytes[range.clone()], b"]"].concat());
             let send = |body| wire::Send { body, headers: Vec::new() };
-            let messages: Vec<_> = json::split(&array)?.into_iter().map(send).collect();
+            let messages = json::split(&array, send)?;
             body.release_extra_room();
             body.make_room_for_bytes(array.len())?;
             body.make_room_for(messages.len())?;
@@ -80,7 +80,7 @@ pub async fn append(
                 true => Traced::plain(append),
                 false => Traced::new(&asked.headers, body, array.len(), append),
             };
-            Ok::<_, Problem>(pace::append(streams, asked, client, channel, append).await?)
+            Ok::<_, Problem>(pace::append(streams, &asked.caller, client, channel, append).await?)
         };
         answer = match part.await {
             Err(problem) if has_stored => return Err(half_stored(problem.code, &problem.message)),

@@ -6,9 +6,9 @@
 use axum::http::{HeaderMap, HeaderName, header};
 use runnel_client::{Append, Code, Error, Position};
 
-use super::asked::Asked;
 use super::headers;
 use super::offset::Bookmark;
+use super::terms::{Field, Head};
 use crate::Problem;
 
 const ALL: [HeaderName; 9] = [
@@ -32,6 +32,10 @@ pub const OF_APPEND: [HeaderName; 6] = [
     headers::PRODUCER_EPOCH,
     headers::PRODUCER_SEQ,
 ];
+
+/// Those that it honours with a streaming body.
+pub const OF_PRODUCER: [HeaderName; 3] =
+    [headers::PRODUCER_ID, headers::PRODUCER_EPOCH, headers::PRODUCER_SEQ];
 
 /// Refuses a request that has any precondition other than those in `honoured`.
 pub fn allow_only(request: &HeaderMap, honoured: &[HeaderName]) -> Result<(), Problem> {
@@ -66,8 +70,8 @@ pub enum Required {
 }
 
 impl Required {
-    pub fn of(asked: &Asked) -> Result<Required, Problem> {
-        match (asked.header(&header::IF_MATCH)?, asked.header(&header::IF_NONE_MATCH)?) {
+    pub fn of(head: &impl Head) -> Result<Required, Problem> {
+        match (head.field(Field::IfMatch)?, head.field(Field::IfNoneMatch)?) {
             (None, None) => Ok(Required::Nothing),
             (None, Some("*")) => Ok(Required::Last(Bookmark { position: Position::START, generation: 0 })),
             (Some("*"), None) => Ok(Required::Existence),

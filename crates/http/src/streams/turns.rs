@@ -4,7 +4,8 @@
 use std::time::Duration;
 
 use runnel_client::{
-    ANY_GENERATION, Append, Appended, Channel, Client, Code, Failure, Follow, FollowStart, Position, Verdict,
+    ANY_GENERATION, Append, Appended, Channel, Client, Code, Error, Failure, Follow, FollowStart, Position,
+    Verdict,
 };
 use tokio::time::Instant;
 
@@ -43,11 +44,14 @@ pub async fn append(client: &Client, channel: &Channel, append: Append) -> Resul
 }
 
 /// A leader asks for an append again at once if it took that for a repeat, and the channel has changed meanwhile.
+pub fn is_asked_for_again(error: &Error) -> bool {
+    error.code() == Code::Overloaded && error.retry_after == Some(0)
+}
+
 async fn call(client: &Client, channel: &Channel, append: Append) -> Result<Appended, Failure> {
     for _ in 1..MAX_TRIES {
         match client.try_append(channel, append.clone()).await {
-            Err(Failure::Refused(error))
-                if error.code() == Code::Overloaded && error.retry_after == Some(0) => {}
+            Err(Failure::Refused(error)) if is_asked_for_again(&error) => {}
             outcome => return outcome,
         }
     }

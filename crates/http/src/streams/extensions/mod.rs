@@ -14,7 +14,7 @@ use crate::Problem;
 pub use calls::CALLS;
 pub use calls::make_call;
 pub use reader::read;
-pub use shapes::{lists_messages, sends};
+pub use shapes::{bytes, lists_messages, sends};
 
 /// The name of the call that a request makes, in place of what its method would do.
 pub fn call(asked: &Asked) -> Result<Option<&str>, Problem> {

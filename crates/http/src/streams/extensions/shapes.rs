@@ -133,7 +133,8 @@ pub fn sends(body: &[u8]) -> Result<Vec<wire::Send>, Problem> {
     posted.into_iter().map(send).collect()
 }
 
-fn bytes(key: &str, text: Option<String>, encoded: Option<String>) -> Result<Bytes, Problem> {
+/// The bytes that one of the two forms of `key` gives.
+pub fn bytes(key: &str, text: Option<String>, encoded: Option<String>) -> Result<Bytes, Problem> {
     let bytes = match (text, encoded) {
         (Some(text), None) => Some(text.into()),
         (None, Some(encoded)) => BASE64_STANDARD.decode(encoded).ok().map(Bytes::from),

@@ -1,6 +1,10 @@
 //! Open-loop appends to a Durable Streams server, with live readers and a final read-back.
 //!
 //! `bench/compare/http/run` starts it. Usage: load PREFIX PORT,PORT,... STREAMS READERS SECONDS RATE,RATE,... PID-FILE
+//!
+//! With `WRITERS` in the environment they go in [batches], and with `PRODUCERS=0` those name no producers.
+
+mod batches;
 
 use std::collections::HashSet;
 use std::io::{Error, Result};
@@ -12,12 +16,17 @@ use tokio::net::TcpStream;
 use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 
+use batches::Batches;
+
 const BODY: usize = 256;
 const IN_FLIGHT: usize = 4096;
 type Connection = BufReader<TcpStream>;
 
 struct Load {
     prefix: String,
+    batches: Option<Batches>,
+    /// How many messages have been put in batches for each stream.
+    sent: Vec<AtomicU64>,
     ports: Vec<u16>,
     idle: Vec<Mutex<Vec<Connection>>>,
     /// The node that last answered for each stream. A redirect updates it.
@@ -118,12 +127,21 @@ impl Load {
         self.route[stream].store(named.unwrap_or((node + 1) % self.ports.len()) as u16, Relaxed);
     }
 
-    /// Tries for up to 20 s, following redirects and moving to the next node after a failure.
+    fn stream_of(&self, id: usize) -> usize {
+        self.batches.map_or(id % self.route.len(), |batches| batches.stream_of(id, self.route.len()))
+    }
+
     async fn request(&self, method: &str, stream: usize, query: &str, body: &[u8]) -> Option<Answer> {
+        self.request_at(&format!("{method} {}/s{stream}{query}", self.prefix), stream, body).await
+    }
+
+    /// Tries for up to 20 s, following redirects and moving to the next node after a failure.
+    async fn request_at(&self, route: &str, stream: usize, body: &[u8]) -> Option<Answer> {
         let _slot = self.slots.acquire().await.unwrap();
+        let content_type = if self.batches.is_some() { "application/json" } else { "text/plain" };
         let mut request = format!(
-            "{method} {}/s{stream}{query} HTTP/1.1\r\nHost: 127.0.0.1\r\nContent-Type: text/plain\r\nContent-Length: {}\r\n\r\n",
-            self.prefix, body.len()
+            "{route} HTTP/1.1\r\nHost: 127.0.0.1\r\nContent-Type: {content_type}\r\nContent-Length: {}\r\n\r\n",
+            body.len()
         ).into_bytes();
         request.extend(body);
         let began = Instant::now();
@@ -180,10 +198,10 @@ impl Load {
     }
 }
 
-fn body(id: usize) -> Vec<u8> {
+fn body(id: usize, bytes: usize) -> Vec<u8> {
     let mut body = format!("#{id:010}").into_bytes();
     let mut state = id as u64 + 1;
-    body.resize_with(BODY, || {
+    body.resize_with(bytes, || {
         state = state.wrapping_mul(6364136223846793005).wrapping_add(1442695040888963407);
         b'a' + ((state >> 33) % 26) as u8
     });
@@ -225,7 +243,16 @@ async fn main() {
     let rates: Vec<usize> = args[5].split(',').map(|rate| rate.parse().unwrap()).collect();
     let pids = std::fs::read_to_string(&args[6]).unwrap();
     let zeros = || (0..rates.iter().sum::<usize>() * seconds).map(|_| AtomicU64::new(0)).collect();
+    let setting = |name| std::env::var(name).ok().map(|text| text.parse::<usize>().expect(name));
+    let batches =
+        setting("WRITERS").map(|writers| Batches { writers, has_producers: setting("PRODUCERS") != Some(0) });
+    assert!(
+        batches.is_none_or(|it| streams.is_multiple_of(it.writers)),
+        "STREAMS must be a multiple of WRITERS"
+    );
     let load = Arc::new(Load {
+        batches,
+        sent: (0..streams).map(|_| AtomicU64::new(0)).collect(),
         prefix: args[0].clone(),
         idle: ports.iter().map(|_| Mutex::default()).collect(),
         route: (0..streams).map(|stream| AtomicU16::new((stream % ports.len()) as u16)).collect(),
@@ -260,6 +287,11 @@ async fn main() {
         });
     }
     tokio::time::sleep(Duration::from_secs(2)).await;
+    // A wrong answer must end the run, and not only its task.
+    std::panic::set_hook(Box::new(|panic| {
+        eprintln!("{panic}");
+        std::process::exit(1);
+    }));
 
     let mut first = 0;
     for rate in rates {
@@ -270,6 +302,18 @@ async fn main() {
         let pending = Arc::new(());
         println!("begin {rate}");
         let lags = tokio::task::block_in_place(|| {
+            if let Some(batches) = batches {
+                for writer in 0..batches.writers {
+                    let (write, pending) =
+                        (batches.write(load.clone(), writer, range.clone(), due), pending.clone());
+                    tokio::spawn(async move {
+                        write.await;
+                        drop(pending);
+                    });
+                }
+                std::thread::sleep(Duration::from_secs(seconds as u64));
+                return Vec::new();
+            }
             range
                 .clone()
                 .map(|id| {
@@ -277,7 +321,7 @@ async fn main() {
                     let lag = load.now().saturating_sub(due(id));
                     let (load, pending) = (load.clone(), pending.clone());
                     tokio::spawn(async move {
-                        if load.request("POST", id % streams, "", &body(id)).await.is_some() {
+                        if load.request("POST", id % streams, "", &body(id, BODY)).await.is_some() {
                             load.acked[id].store(load.now(), Relaxed);
                         }
                         drop(pending);
@@ -301,13 +345,13 @@ async fn main() {
             time => time.saturating_sub(due(id)),
         };
         println!(
-            "offered {rate} acked {:.0}/s | ack {} | read {} | retries {} | servers {:.1} cores {:.0} us/msg | generator {:.1} cores lag {} {}",
+            "offered {rate} acked {:.0}/s | ack {} | read {} | retries {} | servers {:.1} cores {:.1} us/msg | generator {:.1} cores lag {} {}",
             in_time / elapsed,
             summary(range.clone().map(|id| wait(&load.acked, id)).collect()),
             summary(
                 range
                     .clone()
-                    .filter(|id| id % streams < readers)
+                    .filter(|&id| load.stream_of(id) < readers)
                     .map(|id| wait(&load.delivered, id))
                     .collect()
             ),
@@ -324,27 +368,40 @@ async fn main() {
         }
     }
 
-    let mut totals = (0, 0);
+    let (mut totals, mut by_stream) = ((0, 0), vec![Vec::new(); streams]);
+    for id in (0..first).filter(|&id| load.acked[id].load(Relaxed) != 0) {
+        by_stream[load.stream_of(id)].push(id);
+    }
     for batch in (0..streams).collect::<Vec<_>>().chunks(64) {
         let mut checks = JoinSet::new();
         for &stream in batch {
-            let load = load.clone();
+            let (load, acked) = (load.clone(), std::mem::take(&mut by_stream[stream]));
             checks.spawn(async move {
-                let acked: Vec<usize> = (stream..first)
-                    .step_by(streams)
-                    .filter(|&id| load.acked[id].load(Relaxed) != 0)
-                    .collect();
                 let (mut text, mut offset) = (Vec::new(), "-1".to_string());
                 while let Some(answer) = load.request("GET", stream, &format!("?offset={offset}"), b"").await
                 {
-                    text.extend(&answer.body);
+                    match &answer.body[..] {
+                        [b'[', elements @ .., b']'] => {
+                            text.extend(elements.iter().chain(elements.first().and(Some(&b','))))
+                        }
+                        bytes => text.extend(bytes),
+                    }
                     offset = answer.next_offset;
                     if answer.up_to_date || answer.body.is_empty() {
                         break;
                     }
                 }
+                if load.batches.is_some() {
+                    let mut expected = Vec::new();
+                    for &id in &acked {
+                        batches::put_body(&mut expected, id);
+                        expected.push(b',');
+                    }
+                    // Anything but the same messages in the same order counts as the loss of them all.
+                    return (acked.len(), if text == expected { 0 } else { acked.len().max(1) });
+                }
                 let stored: HashSet<&[u8]> = text.chunks(BODY).collect();
-                (acked.len(), acked.iter().filter(|&&id| !stored.contains(&body(id)[..])).count())
+                (acked.len(), acked.iter().filter(|&&id| !stored.contains(&body(id, BODY)[..])).count())
             });
         }
         totals = checks.join_all().await.into_iter().fold(totals, |sum, one| (sum.0 + one.0, sum.1 + one.1));
