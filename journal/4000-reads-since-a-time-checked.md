@@ -28,3 +28,5 @@ Giving every message the hidden lag as a period did not mend it.
 Of 420 more stories with all clocks set, 206, 293, 299 and 445 leave out the first message after the step. 206 failed before too, and sends it 5 ms after a step of 700 ms.
 
 The commands and their effects are unchanged, so a replica of format 8's first build applies them alike. Nothing was run on real processes.
+In all four a split or a power cut follows the send at once, and in 299 the step is 5 minutes. Letting the leader's own jump date the leap up to 500 ms back mended none of them, and was dropped.
+Not tried: a period that is logged with each message while the leader's clock is ahead and no majority has answered. Beside one wrong clock, reads would then begin early until the roll call.
