@@ -186,6 +186,11 @@ impl Routing {
         matches!(self.bindings[session.0 as usize].state, State::Open { .. })
     }
 
+    /// The node at which a session is open or being opened.
+    pub fn node_of(&self, session: SessionId) -> Option<NodeId> {
+        Some(self.bindings[session.0 as usize].link()?.node)
+    }
+
     /// The session to which a shard's event on this link belongs. `None` if the event is to be ignored.
     pub fn open_session(&self, link: LinkId, shard: u32) -> Option<SessionId> {
         self.session_on(link, shard).filter(|&session| self.is_open(session))

@@ -658,6 +658,9 @@ impl Worker {
         let verdict = channel.audit.on_delivery(channel.key, &message).map(|scheduled| {
             let is_disturbed = self.disturbance.since(channel.first_shard, scheduled);
             self.tally.end_wait(channel.class, Timing { scheduled, bystander: true }, self.now, is_disturbed);
+            if let Some((second, node)) = self.tally.second(scheduled).zip(self.routing.node_of(session)) {
+                second.leaders.record(node, ShardId(shard), self.now.since(scheduled));
+            }
             self.tally.count(self.now, |second| &mut second.delivered);
             self.delivered += 1;
             self.progressed_at = self.now;

@@ -2,6 +2,7 @@
 //! system sees it. All of it can be saved, and added up over threads and processes.
 
 mod ends;
+mod leaders;
 pub mod meter;
 pub mod stages;
 mod tally;

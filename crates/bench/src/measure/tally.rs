@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 
 use super::Waits;
+use super::leaders::LeaderWaits;
 use crate::audit::Timing;
 use crate::time::{Moment, Schedule};
 
@@ -35,6 +36,9 @@ pub struct Second {
     pub classes: Vec<Waits>,
     /// The same for the messages of all classes whose shards no fault touched.
     pub bystanders: Waits,
+    /// The same for all messages that the light generator got, by where they came from.
+    #[serde(default)]
+    pub leaders: LeaderWaits,
     /// From schedule to answer, for the attaches that were scheduled in this second.
     pub attaches: Waits,
     /// From schedule to the moment when the generator got round to it.
@@ -145,6 +149,7 @@ impl Tally {
             mine.deaths += theirs.deaths;
             mine.classes.iter_mut().zip(&theirs.classes).for_each(|(mine, theirs)| mine.add(theirs));
             mine.bystanders.add(&theirs.bystanders);
+            mine.leaders.add(&theirs.leaders);
             mine.attaches.add(&theirs.attaches);
             mine.lag.add(&theirs.lag);
             mine.client_read.add(&theirs.client_read);
