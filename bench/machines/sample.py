@@ -60,7 +60,7 @@ class Threads:
                 for task in (process / "task").iterdir():
                     name = (task / "comm").read_text().strip()
                     nanos = [int(it) for it in (task / "schedstat").read_text().split()[:2]]
-                    kind = f"{program}/{name.rstrip('-0123456789')}" if program == "runnel" else program.split("/")[0]
+                    kind = f"runnel/{name.rstrip('-0123456789')}" if program == "runnel" else program.split("/")[0]
                     for index, earlier in enumerate(self.last.get(task.name, [0, 0])):
                         self.totals[kind][index] += (nanos[index] - earlier) / 1e9
                     self.last[task.name] = nanos
