@@ -368,3 +368,4 @@ When you add an entry, add one line for it to the list where it belongs.
 - [4001](4001-two-slow-clocks-look-like-a-leap.md) A lone peer's two slow clocks can't be told from a false leap, and are put right in ten minutes.
 - [4002](4002-the-audit-log-counts-after-a-kill.md) Counters in shared memory tell the next run how many audit lines a kill took.
 - [4003](4003-the-cost-of-a-tiny-job.md) In the strained seeds, a job's cost follows its size.
+- [4020](4020-where-the-time-goes-on-forty-machines.md) Where the time goes on forty machines: the median is their network, and the tail is a machine that loses its cores.

@@ -96,6 +96,7 @@ class Machine:
             kind = "runnel/worker" if kind == "runnel/runnel" else kind
             use[f"{kind} runs"] += ran
             use[f"{kind} waits for a core"] += waited
+        # The counts of a connection go with it, so these are too low for a span in which some were closed.
         for host, (data_out, data_in, out, sent) in rates("sockets"):
             whom = "nodes" if host in nodes else "others"
             use[f"segments with data to {whom}"] += data_out
@@ -113,6 +114,7 @@ class Machine:
             use["workers"] = fmean(it.get("workers", 0) for it in gauges)
             use["leaders"] = fmean(it.get('replicas{role="leader"}', 0) for it in gauges)
             use["ms that input waits"] = 1e3 * fmean(it.get("input_wait_seconds", 0) for it in gauges)
+            use["ms that packets wait"] = 1e3 * fmean(it.get("network_queueing_seconds", 0) for it in gauges)
         return use
 
 
