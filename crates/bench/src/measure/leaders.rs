@@ -65,8 +65,11 @@ mod tests {
 
     #[test]
     fn parts_add_up_to_what_one_would_have_recorded() {
-        let (mut whole, mut parts) = (LeaderWaits::default(), [LeaderWaits::default(), LeaderWaits::default()]);
-        for (index, (node, shard, millis)) in [(1, 9, 5), (7, 9, 900), (1, 2, 40), (1, 9, 5)].into_iter().enumerate() {
+        let (mut whole, mut parts) =
+            (LeaderWaits::default(), [LeaderWaits::default(), LeaderWaits::default()]);
+        for (index, (node, shard, millis)) in
+            [(1, 9, 5), (7, 9, 900), (1, 2, 40), (1, 9, 5)].into_iter().enumerate()
+        {
             for waits in [&mut whole, &mut parts[index % 2]] {
                 waits.record(NodeId(node), ShardId(shard), Duration::from_millis(millis));
             }
