@@ -32,13 +32,13 @@ Http = aiohttp.ClientSession
 
 
 @contextlib.asynccontextmanager
-async def server(language: str, **options: object) -> AsyncIterator[tuple[Http, str]]:
+async def server(language: str, topic: str = "", **options: Any) -> AsyncIterator[tuple[Http, str]]:
     async def is_up() -> bool:
         with contextlib.suppress(aiohttp.ClientError):
             return bool(await get(http, "/cpu"))
         return False
 
-    port, topic = free_ports(1)[0], uuid.uuid4().hex
+    port, topic = free_ports(1)[0], topic or uuid.uuid4().hex
     process = await asyncio.create_subprocess_exec(*SERVERS[language], str(port), topic, json.dumps(options))
     try:
         async with Http(f"http://127.0.0.1:{port}", read_bufsize=64 << 20, raise_for_status=True) as http:
@@ -60,7 +60,7 @@ async def ask(http: Http, name: str, events: aiohttp.ClientResponse, tokens: int
     message = {"id": id, "content": {"tokens": tokens, "gap": gap}}
     posting = asyncio.ensure_future(http.post(f"/chat/{name}/messages", json=message))
     async for line in events.content:
-        event = json.loads(line[6:] or "{}")
+        event = json.loads(line[6:]) if line.startswith(b"data: ") else {}
         if event.get("id") == id:
             first, text = first or time.perf_counter() - began, text + event["text"]
         if {"id": id, "status": "completed"}.items() <= event.get("turn", {}).items():
@@ -70,7 +70,7 @@ async def ask(http: Http, name: str, events: aiohttp.ClientResponse, tokens: int
     return first
 
 
-async def token_cost(language: str, is_plain: bool, **options: object) -> int:
+async def token_cost(language: str, is_plain: bool, **options: Any) -> int:
     async def stream() -> None:
         await asyncio.sleep(random.uniform(0, 0.2))
         name = f"{uuid.uuid4().hex}/1"
@@ -89,7 +89,7 @@ async def token_cost(language: str, is_plain: bool, **options: object) -> int:
         return int((await get(http, "/cpu") - before) / ANSWERS / TOKENS * 1e6)
 
 
-async def turn_cost(language: str, client: runnel.Client, length: int, **options: int) -> dict[str, float]:
+async def turn_cost(language: str, client: runnel.Client, length: int, **options: Any) -> dict[str, float]:
     """All but the last few earlier turns are stored directly."""
     async with server(language, **options) as (http, topic):
         await client.admin.describe()

@@ -18,7 +18,7 @@ async function* plain(query) {
 }
 
 const [port, topic, options] = process.argv.slice(2);
-const { flush_interval: interval, ...settings } = JSON.parse(options);
+const { flush_interval: interval, answers = true, ...settings } = JSON.parse(options);
 const turns = await Turns.open(await connect(), { topic });
 const handle = fetchHandler(turns, { prefix: "/chat", authorize: "everybody" });
 
@@ -39,4 +39,4 @@ createServer(async (incoming, outgoing) => {
   await pipeline(response.body ?? [], outgoing).catch(() => {});
 }).listen(port, "127.0.0.1");
 if (interval !== undefined) settings.flushInterval = 1000 * interval;
-await turns.serve((turn) => model(turn.content), settings);
+if (answers) await turns.serve((turn) => model(turn.content), settings);

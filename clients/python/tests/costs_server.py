@@ -1,4 +1,7 @@
-"""The Python server of `benchmark_costs.py`. It takes a port, a topic and `router`'s options as JSON."""
+"""The Python server of `benchmark_costs.py`. It takes a port, a topic and `router`'s options as JSON.
+
+With `"answers": false` it leaves the turns to other servers.
+"""
 
 import asyncio
 import json
@@ -20,9 +23,9 @@ async def model(tokens: int, gap: float) -> AsyncIterator[str]:
 
 
 app = FastAPI()
-routes = router(
-    lambda turn: model(**turn.content), authorize="everybody", topic=sys.argv[2], **json.loads(sys.argv[3])
-)
+options = json.loads(sys.argv[3])
+handler = (lambda turn: model(**turn.content)) if options.pop("answers", True) else None
+routes = router(handler, authorize="everybody", topic=sys.argv[2], **options)
 app.include_router(routes, prefix="/chat")
 
 
