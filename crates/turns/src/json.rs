@@ -139,9 +139,22 @@ impl Object {
 
     /// The pieces must add up to a JSON value.
     pub fn with_raw(mut self, name: &str, pieces: &[&str]) -> Object {
+        // Most objects are short, and then never move.
+        self.0.reserve(
+            pieces.iter().map(|it| it.len()).sum::<usize>() + if self.0.is_empty() { 256 } else { 0 },
+        );
         self.0.extend([if self.0.is_empty() { "{\"" } else { ",\"" }, name, "\":"]);
         self.0.extend(pieces.iter().copied());
         self
+    }
+
+    /// Each item must be a JSON value. A conversation's turns can have megabytes, so they are copied only once.
+    pub fn with_list(self, name: &str, items: impl IntoIterator<Item = String>) -> Object {
+        let Object(mut text) = self.with_raw(name, &["["]);
+        for (index, item) in items.into_iter().enumerate() {
+            text.extend([if index == 0 { "" } else { "," }, &item]);
+        }
+        Object(text + "]")
     }
 
     pub fn bytes(&self) -> usize {

@@ -74,9 +74,9 @@ pub async fn read(topic: Topic, Read { conversation: name, last, before }: Read)
     }
     let end = if is_stale { 0 } else { before.map_or(u64::MAX, |cursor| cursor.position.seq) };
     let (start, transcript) = (conversation.start_of_last(last, end), &conversation.transcript);
-    let turns: Vec<_> = transcript.turns.range(start..end).map(|(_, turn)| conversation.show(turn)).collect();
+    let turns = transcript.turns.range(start..end).map(|(_, turn)| conversation.show(turn));
     let page = Object::default().with("more", !is_stale && conversation.has_turns_before(start));
-    Ok(page.with_raw("turns", &["[", &turns.join(","), "]"]).finish())
+    Ok(page.with_list("turns", turns).finish())
 }
 
 impl Conversation {

@@ -138,9 +138,8 @@ impl Worker<'_> {
             false => longer.insert(Conversation::loaded(topic, name, want).await?),
         };
         let ancestors = source.transcript.ancestors(turn).zip(0..most.unwrap_or(u64::MAX));
-        let mut history: Vec<_> =
-            ancestors.map(|(ancestor, _)| source.show(&ancestor.with_results())).collect();
-        history.reverse();
+        let history =
+            Vec::from_iter(ancestors).into_iter().rev().map(|(it, _)| source.show(&it.with_results()));
         let failures = suspects::blamed(turn, self.failures());
         Ok((Object::default()
             .with("conversation", name)
@@ -149,7 +148,7 @@ impl Worker<'_> {
         .with("key", self.conversation.key_of(turn))
         .with("steps", &turn.steps)
         .with_raw("turn", &[&self.conversation.show(&turn.with_results())])
-        .with_raw("history", &["[", &history.join(","), "]"])
+        .with_list("history", history)
         .finish())
     }
 

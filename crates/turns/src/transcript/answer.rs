@@ -258,6 +258,6 @@ impl Object {
     }
 
     fn with_each(self, parts: &[Part], write: fn(&Part) -> String) -> Object {
-        self.with_raw("parts", &["[", &parts.iter().map(write).collect::<Vec<_>>().join(","), "]"])
+        self.with_list("parts", parts.iter().map(write))
     }
 }
