@@ -369,3 +369,4 @@ When you add an entry, add one line for it to the list where it belongs.
 - [4002](4002-the-audit-log-counts-after-a-kill.md) Counters in shared memory tell the next run how many audit lines a kill took.
 - [4003](4003-the-cost-of-a-tiny-job.md) In the strained seeds, a job's cost follows its size.
 - [4020](4020-where-the-time-goes-on-forty-machines.md) Where the time goes on forty machines: the median is their network, and the tail is a machine that loses its cores.
+- [4152](4152-where-a-turn-s-time-goes.md) The whole path's table: a first token is five round trips, and a lone turn costs the nodes most.
