@@ -27,6 +27,16 @@ The bare append took 0.6 to 1.2 ms in other runs, so the first token is 1.1 to 1
 A lone turn of 10 ms thus keeps the agent computing for 4, and the agent otherwise waits for round trips. In a profile of that load, the nodes spent about a third in the log's thread, nearly all of it in the kernel.
 They spent a third in the other threads' kernel time, and a third in their own code. The kernel's hottest functions were those of switching and waking threads.
 
+Three pairs of runs then alternated the libraries of `388f9cfb` and `34fc63c3`. The old ones always ran first, and their bare append was slower too, at 1.2 to 1.3 ms against 0.9 to 1.0. So up to 2 ms of the gain may be the host's.
+
+| A lone turn, in ms | Python before | After | Node before | After |
+|---|---|---|---|---|
+| The first token's median | 13.2, 12.1, 11.3 | 8.8, 8.2, 7.5 | 17.1, 14.3, 12.4 | 9.8, 10.4, 8.0 |
+| Its p99 | 21.6, 19.8, 15.0 | 16.5, 12.4, 9.0 | 23.0, 19.7, 16.5 | 13.8, 17.3, 12.8 |
+| The nodes' CPU | 15.0, 14.6, 13.1 | 10.8, 10.6, 9.0 | 16.9, 14.2, 11.8 | 9.0, 11.3, 8.0 |
+
+An earlier pair gave Python 10.8 and 8.0, but Node 11.0 and 11.6. No run was made on a machine of its own.
+
 ## The gaps that are left
 
 - **A lone turn costs the nodes eight times as much as one among many.** Each of its 11 replicated writes pays for its own wake-ups and syncs. Only a cheaper lone write, or the calls that journal 4150 did not remove, would lower that.
