@@ -276,8 +276,16 @@ impl Jobs {
         now >= self.progressed_at + STALL || self.longest_read >= STALL
     }
 
+    /// A job that reads messages waits until they are durable here, since the followers may have committed them first.
     pub fn push(&mut self, job: Job) {
-        self.ready.push_back(job);
+        let known = match &job {
+            Job::Read(_, read) | Job::Measure(_, read, _) => &read.known[..],
+            _ => &[],
+        };
+        match known.iter().map(|(_, it)| it.address).filter(|&it| it < Address::FIRST_KEPT).max() {
+            Some(newest) => self.push_after(newest, job),
+            None => self.ready.push_back(job),
+        }
     }
 
     pub fn push_cold(&mut self, id: JobId, work: ColdWork, cluster: &Cluster) {
@@ -289,7 +297,7 @@ impl Jobs {
 
     /// Holds a job back until the append at `address` is durable.
     pub fn push_after(&mut self, address: Address, job: Job) {
-        if address < self.synced { self.push(job) } else { self.waiting.push((address, job)) }
+        if address < self.synced { self.ready.push_back(job) } else { self.waiting.push((address, job)) }
     }
 
     pub fn awaits_sync(&self) -> bool {
@@ -360,6 +368,31 @@ mod tests {
         assert!(pull(&mut jobs, 0).is_none() && pull(&mut jobs, 1).is_some());
         jobs.finish(first);
         assert!(pull(&mut jobs, 0).is_some());
+    }
+
+    #[test]
+    fn nameless_messages_are_measured_only_once_they_are_durable() {
+        let mut jobs = Jobs::default();
+        let read = runnel_model::storage::Read {
+            space: Default::default(),
+            topic: Default::default(),
+            name: "chat".into(),
+            first: runnel_proto::Position::new(1, 1),
+            last: 1,
+            since: 0,
+            limit: 1,
+            budget: 0,
+            may_end_early: false,
+            known: vec![(1, runnel_model::message::Location { address: Address(100), length: 41 })],
+            cold: Vec::new(),
+            so_far: Vec::new(),
+        };
+        let id = jobs.expect(ShardId(1), Purpose::Sweep);
+        jobs.synced(Address(100));
+        jobs.push(Job::Measure(id, read, true));
+        assert!(jobs.poll().is_none() && jobs.awaits_sync());
+        jobs.synced(Address(141));
+        assert!(jobs.poll().is_some());
     }
 
     #[test]

@@ -18,7 +18,6 @@ pub(super) mod redaction;
 use bytes::Bytes;
 use runnel_model::channel::{Cursor, Record};
 use runnel_model::ids::{ConnectionId, LogTime};
-use runnel_model::message::Address;
 use runnel_model::storage;
 use runnel_model::storage::{Job, JobId, Missing, Read};
 use runnel_proto::limits::{PAGE_BYTES, window_cost};
@@ -230,14 +229,8 @@ pub fn start_read(
 ) -> JobId {
     let is_small = kind != ReadKind::Backlog && is_small(&read);
     let id = expect_read(connection, kind, reading, is_small, cx);
-    push_read(id, read, cx);
+    cx.local.jobs.push(Job::Read(id, read));
     id
-}
-
-pub fn push_read(id: JobId, read: storage::Read, cx: &mut LeaderContext) {
-    // The followers may have committed a message that this node has not written yet.
-    let newest = read.known.iter().map(|(_, it)| it.address).filter(|&it| it < Address::FIRST_KEPT).max();
-    cx.local.jobs.push_after(newest.unwrap_or_default(), Job::Read(id, read));
 }
 
 /// Takes one of a connection's slots, and gives the id for the job.

@@ -30,7 +30,7 @@ use super::topics::report_topics;
 use crate::context::{Load, Purpose};
 use crate::leader::context::LeaderContext;
 use crate::leader::context::timer_queue::Timer;
-use crate::leader::delivery::{plan_read, push_read};
+use crate::leader::delivery::plan_read;
 use crate::state::SlotId;
 use crate::timer::Due;
 
@@ -96,7 +96,7 @@ impl Restamp {
     fn begin_search(&mut self, search: Search, read: Read, cx: &mut LeaderContext) {
         let job = cx.local.jobs.expect(cx.shard, Purpose::Sweep);
         (self.search, self.is_search_cold) = (Some((job, search)), !read.cold.is_empty());
-        push_read(job, read, cx);
+        cx.local.jobs.push(Job::Read(job, read));
     }
 
     fn end_channel(&mut self, cx: &mut LeaderContext) {
