@@ -152,6 +152,22 @@ async fn assert_migrates_whole(name: &str) {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn killed_folders_of_format_8_open_as_they_are_and_are_whole_after_a_finalize() {
+    isolated(async |_| {
+        for finalizes in [false, true] {
+            let root = unpack("format-8-388f9cfb");
+            if finalizes {
+                let _nodes = PORTS.map(|port| serve(root.path(), port));
+                until("the upgrade is finalized", async || call("cluster finalize").await.status == Some(0))
+                    .await;
+            }
+            assert_opens_whole(root.path(), root.path()).await;
+        }
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn killed_folders_of_format_7_open_as_they_are() {
     isolated(async |_| {
         let root = unpack("format-7-34fe1255");
@@ -243,10 +259,9 @@ async fn copied_folders_of_format_5_are_backed_up_and_restored() {
     .await;
 }
 
-/// `scripts/record-bucket` wrote these fixtures.
-async fn assert_cold_history_reads_back(name: &str) {
-    let (root, bucket) = (unpack(name), Bucket::start().await);
-    let root = root.path();
+/// Starts a bucket with the packs of a fixture of `scripts/record-bucket`, and says how many there are.
+async fn fill_bucket(root: &Path) -> (Bucket, u64) {
+    let bucket = Bucket::start().await;
     assert!(bucket.put("bucket", "").await);
     let mut old_packs = 0;
     for file in disk::files(&root.join("bucket")) {
@@ -255,11 +270,54 @@ async fn assert_cold_history_reads_back(name: &str) {
             (file.strip_prefix(root).unwrap().to_str().unwrap(), format!("@{}", file.display()));
         until("the bucket takes a pack", async || bucket.put(key, &body).await).await;
     }
-    bucket.signal(Signal::STOP);
-    let _nodes = PORTS.map(|port| {
+    (bucket, old_packs)
+}
+
+fn serve_with(bucket: &Bucket, root: &Path) -> [Running; 3] {
+    PORTS.map(|port| {
         let mut serve = runnel(&format!("serve --data {port} --listen 127.0.0.1:{port} --join {JOIN}"));
         Running::start(bucket.introduce_to(&mut serve).current_dir(root))
-    });
+    })
+}
+
+async fn assert_recorded_messages(answers: &[Value]) {
+    for answer in answers {
+        let read = call(&format!("read {} --topic {}", answer["channel"], answer["topic"])).await;
+        assert_says_the_same(&read.json_lines().into(), &answer["messages"]);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn cold_history_of_format_8_reads_back_before_and_after_a_finalize_an_erase_and_a_prune() {
+    isolated(async |_| {
+        let root = unpack("format-8-388f9cfb-bucket");
+        let (bucket, packs) = fill_bucket(root.path()).await;
+        assert!(packs > 0);
+        let _nodes = serve_with(&bucket, root.path());
+        until_healthy().await;
+        let answers: Vec<Value> =
+            serde_json::from_slice(&fs::read(root.path().join("answers.json")).unwrap()).unwrap();
+        assert_recorded_messages(&answers).await;
+        until("the upgrade is finalized", async || call("cluster finalize").await.status == Some(0)).await;
+        for step in [
+            "cluster erase --timeout 50s",
+            "cluster prune-bucket --abandon-other-copies",
+            "cluster prune-bucket",
+        ] {
+            run(bucket.introduce_much_later(&mut runnel(step))).await.ok();
+            assert_recorded_messages(&answers).await;
+        }
+    })
+    .await;
+}
+
+/// The packs of formats 6 and 7 are sealed anew.
+async fn assert_cold_history_reads_back(name: &str) {
+    let root = unpack(name);
+    let root = root.path();
+    let (bucket, old_packs) = fill_bucket(root).await;
+    bucket.signal(Signal::STOP);
+    let _nodes = serve_with(&bucket, root);
     until_healthy().await;
     let answers: Vec<Value> = serde_json::from_slice(&fs::read(root.join("answers.json")).unwrap()).unwrap();
     let has_old_packs = async || run(&mut runnel("cluster status")).await.stdout.contains("earlier release");
@@ -283,10 +341,7 @@ async fn assert_cold_history_reads_back(name: &str) {
             until("a group can be added", async || call(&add_group).await.status == Some(0)).await;
         }
         run(bucket.introduce_much_later(&mut runnel(step))).await.ok();
-        for answer in &answers {
-            let read = call(&format!("read {} --topic {}", answer["channel"], answer["topic"])).await;
-            assert_says_the_same(&read.json_lines().into(), &answer["messages"]);
-        }
+        assert_recorded_messages(&answers).await;
     }
 }
 

@@ -78,20 +78,26 @@ async fn archives_of_format_6_restore_whole_and_take_further_backups() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn archives_of_format_7_restore_whole_and_take_further_backups() {
-    isolated(async |_| {
-        let root = unpack("archives-7-34fe1255");
-        let root = root.path();
-        assert_restores(root, "--as-copy --from gone-back", "last-answers.json").await;
-        for archive in ["plain", "encrypted --key-file key"] {
-            command(root, &format!("backup verify {archive}")).await.ok();
-            assert_restores(root, &format!("--as-copy --from {archive}"), "answers.json").await;
-            let node = serve(root, "data");
-            command(root, &format!("backup --deadline 50s --to {archive}")).await.ok();
-            drop(node);
-            assert_restores(root, &format!("--as-copy --from {archive}"), "last-answers.json").await;
-        }
-    })
-    .await;
+    isolated(async |_| assert_restores_and_grows("archives-7-34fe1255").await).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn archives_of_format_8_restore_whole_and_take_further_backups() {
+    isolated(async |_| assert_restores_and_grows("archives-8-388f9cfb").await).await;
+}
+
+async fn assert_restores_and_grows(fixture: &str) {
+    let root = unpack(fixture);
+    let root = root.path();
+    assert_restores(root, "--as-copy --from gone-back", "last-answers.json").await;
+    for archive in ["plain", "encrypted --key-file key"] {
+        command(root, &format!("backup verify {archive}")).await.ok();
+        assert_restores(root, &format!("--as-copy --from {archive}"), "answers.json").await;
+        let node = serve(root, "data");
+        command(root, &format!("backup --deadline 50s --to {archive}")).await.ok();
+        drop(node);
+        assert_restores(root, &format!("--as-copy --from {archive}"), "last-answers.json").await;
+    }
 }
 
 /// The earlier release may have salvaged the cluster after any of its backups, and has left no record of that.
