@@ -38,14 +38,6 @@ impl Site {
         run(self.bucket.introduce_to(&mut runnel(words)).env("RUNNEL_SERVERS", self.cluster.servers())).await
     }
 
-    async fn total(&self, counter: &str) -> u64 {
-        let mut sum = 0;
-        for node in self.cluster.nodes() {
-            sum += self.cluster.status(node).await.counters[counter];
-        }
-        sum
-    }
-
     /// Has some conversations, and waits until all of them are in the bucket.
     async fn fill(&self, client: &Client) -> Conversations {
         let mut conversations = Conversations::new();
@@ -59,10 +51,10 @@ impl Site {
         self.operate(&format!("cluster set --bucket s3://{BUCKET}/history")).await.ok();
         for name in conversations.keys() {
             let is_cold = async || {
-                let before = self.total("cold_reads").await;
+                let before = self.cluster.total("cold_reads").await;
                 let since = Start::Since(conversations[name].last().unwrap().time);
                 client.read(name.as_str(), since, 0).await.unwrap();
-                self.total("cold_reads").await > before
+                self.cluster.total("cold_reads").await > before
             };
             until("a conversation is read from the bucket", is_cold).await;
         }
@@ -207,7 +199,8 @@ async fn a_clone_may_not_prune_once_its_original_has_run() {
     disk::copy(&data, &clone).unwrap();
     site.cluster.start_all();
     assert_whole(&site.cluster.client().await, &conversations).await;
-    until("the original has reached its bucket", async || site.total("bucket_checks").await > 0).await;
+    until("the original has reached its bucket", async || site.cluster.total("bucket_checks").await > 0)
+        .await;
     site.cluster.kill_all();
 
     // With the same path and this very file, nothing on the machine tells the clone from its original.

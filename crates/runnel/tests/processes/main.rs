@@ -81,6 +81,7 @@ mod replaced;
 mod reserve;
 mod restores;
 mod rights;
+mod rows;
 mod salvaged_splits;
 mod scenarios;
 mod serve;

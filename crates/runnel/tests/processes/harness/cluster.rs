@@ -102,6 +102,20 @@ impl Cluster {
         until_some("the node answers", async || Some(probe(self.address(node)).ok()?.status)).await
     }
 
+    /// The sum of a counter over all nodes, each since its last start.
+    pub async fn total(&self, counter: &str) -> u64 {
+        let mut sum = 0;
+        for node in self.nodes() {
+            sum += self.status(node).await.counters[counter];
+        }
+        sum
+    }
+
+    /// Kills all nodes, and has `runnel compare` judge their folders.
+    pub fn assert_replicas_equal(&mut self) {
+        assert_eq!(self.end_and_compare(RUNNEL.as_ref(), None, PATIENCE).unwrap(), None);
+    }
+
     /// Waits until a node says that it waits, and why.
     pub async fn until_waiting(&self, node: NodeId) -> String {
         let waiting =
