@@ -48,6 +48,8 @@ CARGO_TEST = "cargo test --workspace --locked --no-fail-fast"
 
 PREPARATIONS = [
     Step("build", "cargo test --workspace --locked --no-run"),
+    # This waits for the main build, which every suite needs.
+    Step("previous-release", "tests/previous-release/build", after=("build",), in_background=True),
     Step("python-env", "source clients/python/tools.sh"),
     Step("adapters-env", "source clients/python/adapter-tests/tools.sh"),
     Step("typescript-build", "source clients/typescript/tools/prepare.sh"),
@@ -61,7 +63,7 @@ SUITES = [
     waiting("power", f"{CARGO_TEST} --test processes -- power::", clusters=min(SOME, 6)),
     waiting(
         "processes",
-        f"CLUSTERS_AT_ONCE={max(2, MANY)} {CARGO_TEST} --test processes -- --skip power::",
+        f"CLUSTERS_AT_ONCE={max(2, MANY)} {CARGO_TEST} --test processes -- --skip power:: --skip upgrades::",
         "python-env",
         system=("curl", "weed", *NAMESPACES),
         clusters=MANY,
@@ -96,6 +98,7 @@ SUITES = [
     waiting("unit", f"{CARGO_TEST} $(scripts/testing/unit-targets)"),
     waiting("go", f"clients/go/test -parallel {min(SOME, 4)}", "go-build", clusters=4),
     waiting("compat", "tests/compat/test", system=("javac",)),
+    waiting("upgrades", f"{CARGO_TEST} --test processes -- upgrades::", "previous-release", clusters=SOME),
     waiting("identity", "tests/identity/test"),
     waiting("packaging", "deploy/packaging/test", "typescript-build", "python-env", "go-build"),
     waiting("adapters", "clients/python/test-adapters", "python-env", "adapters-env"),

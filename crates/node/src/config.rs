@@ -52,8 +52,6 @@ pub struct Config {
     pub most_workers: Option<NonZeroUsize>,
     /// For tests: ten times a second it draws a number of workers, and a worker for each shard and connection.
     pub shuffles_workers: bool,
-    /// For tests: it plays the next release, whose format differs from this one's only by its number.
-    pub plays_next_release: bool,
     /// Where it shows how it is.
     pub vitals: Arc<crate::Vitals>,
     /// With these it speaks only TLS, and takes only those who have the like for nodes.
@@ -75,11 +73,6 @@ impl Config {
     /// What clients and other nodes know it by.
     pub(crate) fn address(&self) -> &String {
         self.advertise.as_ref().unwrap_or(&self.listen)
-    }
-
-    /// The newest format that it reads.
-    pub(crate) fn newest_format(&self) -> u32 {
-        runnel_proto::versions::DISK_FORMAT.newest + u32::from(self.plays_next_release)
     }
 
     /// The other nodes that it has been told of.

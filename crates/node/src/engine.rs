@@ -147,7 +147,6 @@ pub fn run(
     limits.session_bytes = config.session_bytes.unwrap_or(limits.session_bytes);
     limits.move_bytes_per_second = config.move_rate.unwrap_or(limits.move_bytes_per_second);
     (limits.needs_tokens, limits.per_connection) = (config.token_keys.is_some(), config.per_connection);
-    limits.newest_format = config.newest_format();
     limits.http_address = config.http_address.clone();
     let places = folder.places();
     (limits.place, limits.first_place) = (places.present, places.first);

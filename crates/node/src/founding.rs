@@ -19,6 +19,7 @@ use bytes::BytesMut;
 use parking_lot::Mutex;
 use runnel_cluster::identity::ClusterIdentity;
 use runnel_proto::frame::{Caller, PREAMBLE_BYTES};
+use runnel_proto::versions::DISK_FORMAT;
 use runnel_proto::wire::{Cluster, Member};
 
 use crate::acceptor::{Acceptor, Admitted};
@@ -127,7 +128,7 @@ pub fn find_cluster(
         shards: config.shards,
         runs_alone: config.runs_alone(),
         wanted_id: config.cluster_id.unwrap_or(0),
-        newest_format: config.newest_format(),
+        newest_format: DISK_FORMAT.newest,
         ..Greeting::default()
     };
     let own_ip = listener.local_addr()?.ip();
@@ -407,7 +408,7 @@ impl Search<'_> {
         if let Ok(greeting) = &answer {
             versions::check(peer, greeting.versions()).map_err(Error::Config)?;
             let (required, newest) =
-                (greeting.cluster.as_ref().map_or(0, Cluster::stamp), self.config.newest_format());
+                (greeting.cluster.as_ref().map_or(0, Cluster::stamp), DISK_FORMAT.newest);
             if required > newest {
                 return Err(Error::Outdated { required, newest });
             }

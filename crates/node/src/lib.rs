@@ -139,7 +139,7 @@ pub fn run(config: Config, stop: Arc<AtomicBool>) -> Result<(), Error> {
     if config.is_exposed() {
         tracing::warn!("--insecure: whoever reaches {} can read and change everything", config.listen);
     }
-    let folder = Folder::lock_up_to(&config.data, config.newest_format())?;
+    let folder = Folder::lock(&config.data)?;
     // This comes before listening, since the address may be a new node's by now.
     if let Ok(Some(Identity { address, cluster: Some(first), latest: Some(latest), .. })) = folder.identity()
         && let Some(node) = first.member_at(&address).filter(|&node| latest.has_removed(node))

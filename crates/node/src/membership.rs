@@ -14,6 +14,7 @@ use runnel_cluster::peer::{Item, Kind};
 use runnel_engine::Node;
 use runnel_engine::life_cycle::{Run, can_rebuild};
 use runnel_proto::NodeId;
+use runnel_proto::versions::DISK_FORMAT;
 use runnel_proto::wire::Cluster;
 
 use crate::greeting::Greeting;
@@ -75,7 +76,7 @@ impl<'a> Membership<'a> {
     /// To be called a few times a second. `has_links` says whether any other node is connected.
     pub fn keep(&mut self, broker: &mut Node, has_links: bool, now: Instant) -> Result<(), Error> {
         if let Some(required) = broker.unreadable_format() {
-            return Err(Error::Outdated { required, newest: self.config.newest_format() });
+            return Err(Error::Outdated { required, newest: DISK_FORMAT.newest });
         }
         if (self.run.has_served() || broker.serves()) && (has_links || broker.cluster().members.len() == 1) {
             self.in_touch_at = now;

@@ -103,10 +103,6 @@ pub struct Settings {
     pub shuffle_workers: bool,
     // This lets one build test an upgrade. It is off because no real release opens the folder once such an upgrade has been
     // finalized (journal 3380). Turn it on only in a test.
-    /// For tests: play the next release, whose format differs only by its number
-    #[arg(long, env = "RUNNEL_PLAY_NEXT_RELEASE", hide = true)]
-    #[serde(skip)]
-    pub play_next_release: bool,
     // This gains HTTP for browsers, probes and Prometheus. The gain was not measured, and an idle reader
     // costs 5.5 KiB (journal 156). It is off because it opens a second port to attack (journals 127 and 160).
     // Turn it on if browsers read from the nodes, or if you monitor them.
@@ -396,7 +392,6 @@ impl Settings {
             move_rate: self.move_rate.or(fallback.move_rate),
             workers: self.workers.or(fallback.workers),
             shuffle_workers: self.shuffle_workers,
-            play_next_release: self.play_next_release,
             http: self.http.or(fallback.http),
             http_hosts: if self.http_hosts.is_empty() { fallback.http_hosts } else { self.http_hosts },
             http_origins: if self.http_origins.is_empty() {
@@ -550,7 +545,6 @@ fn configure(settings: Settings) -> Result<runnel_node::Config> {
         move_rate: settings.move_rate.map(|size| size.as_u64()),
         most_workers: settings.workers,
         shuffles_workers: settings.shuffle_workers,
-        plays_next_release: settings.play_next_release,
         shards: settings.shards,
         vitals: Arc::default(),
         cache_bytes: Some(settings.cache_bytes.map_or(memory::fit(usual.cache_bytes), |size| size.as_u64())),

@@ -94,12 +94,8 @@ impl Identity {
     }
 
     pub(crate) fn from_file(bytes: &[u8]) -> Result<Identity, Error> {
-        Identity::from_file_up_to(bytes, DISK_FORMAT.newest)
-    }
-
-    fn from_file_up_to(bytes: &[u8], newest: u32) -> Result<Identity, Error> {
         let (found, message) = Identity::unseal(bytes)?;
-        match (Versions { newest, ..DISK_FORMAT }).agree(Versions::only(found)) {
+        match DISK_FORMAT.agree(Versions::only(found)) {
             Err(Misfit::TooNew) => Err(Error::NewerFormat(found)),
             Err(Misfit::TooOld) => Err(Error::OlderFormat(found)),
             Ok(_) => Identity::decode(message).map_err(|_| Error::Unreadable("the identity file".into())),
@@ -112,18 +108,12 @@ impl Identity {
 pub struct Folder {
     path: PathBuf,
     reserve: Arc<Reserve>,
-    newest_format: u32,
     _lock: fs::File,
 }
 
 impl Folder {
     /// Takes a folder, and creates it if need be.
     pub fn lock(path: impl AsRef<Path>) -> Result<Folder, Error> {
-        Folder::lock_up_to(path, DISK_FORMAT.newest)
-    }
-
-    /// Like [`Folder::lock`], for a release that reads formats up to `newest_format`.
-    pub fn lock_up_to(path: impl AsRef<Path>, newest_format: u32) -> Result<Folder, Error> {
         let path = std::path::absolute(path)?;
         if !path.try_exists()? {
             create_private_directory(&path)?;
@@ -132,7 +122,7 @@ impl Folder {
             sync_ancestors(&path)?;
         }
         refuse_foreign(&path)?;
-        refuse_other_format(&path, newest_format)?;
+        refuse_other_format(&path)?;
         for name in [IDENTITY, NEW_IDENTITY, SET_ASIDE] {
             if_present(close_to_others(&path.join(name)))?;
         }
@@ -153,7 +143,7 @@ impl Folder {
         // The process id only serves an error message, so a disk without room for it must not stop the start.
         let _ = lock.set_len(0).and_then(|()| writeln!(lock, "{}", std::process::id()));
 
-        let folder = Folder { path, reserve, newest_format, _lock: lock };
+        let folder = Folder { path, reserve, _lock: lock };
         if folder.path.join(SET_ASIDE).join(MOVING).try_exists()? {
             folder.set_aside()?;
         }
@@ -173,7 +163,7 @@ impl Folder {
     fn read_identity(&self) -> Result<Option<Identity>, Error> {
         let bytes = if_present(fs::read(self.path.join(IDENTITY)));
         let bytes = bytes.map_err(|error| Error::reading("the identity file", error))?;
-        bytes.map(|bytes| Identity::from_file_up_to(&bytes, self.newest_format)).transpose()
+        bytes.map(|bytes| Identity::from_file(&bytes)).transpose()
     }
 
     fn holds_files(&self, name: &str) -> io::Result<bool> {
@@ -542,10 +532,10 @@ pub(crate) fn has_earlier_format(folder: &Path) -> Result<bool, Error> {
 }
 
 /// Nothing may be touched in a folder of another format, not even its lock or an unfinished move.
-fn refuse_other_format(path: &Path, newest: u32) -> Result<(), Error> {
+fn refuse_other_format(path: &Path) -> Result<(), Error> {
     let bytes = fs::read(path.join(IDENTITY)).map_err(|error| Error::reading("the identity file", error));
     // A file that is missing counts as damage too.
-    match bytes.and_then(|bytes| Identity::from_file_up_to(&bytes, newest)) {
+    match bytes.and_then(|bytes| Identity::from_file(&bytes)) {
         Ok(_) | Err(Error::Damaged(_)) => Ok(()),
         Err(error) => Err(error),
     }
@@ -596,19 +586,14 @@ mod tests {
     }
 
     #[test]
-    fn a_later_release_stamps_a_folder_only_when_its_cluster_requires_that() {
-        let (directory, later) = (tempfile::tempdir().unwrap(), DISK_FORMAT.newest + 1);
-        let save = |required_format| {
-            let folder = Folder::lock_up_to(directory.path(), later).unwrap();
+    fn a_folder_is_stamped_only_when_its_cluster_requires_that_and_then_for_good() {
+        let (directory, newest) = (tempfile::tempdir().unwrap(), DISK_FORMAT.newest);
+        for (required_format, stamp) in [(newest - 1, newest - 1), (newest, newest), (newest - 1, newest)] {
+            let folder = Folder::lock(directory.path()).unwrap();
             let latest = Some(Cluster { required_format, ..Cluster::default() });
             folder.save_identity(&Identity { latest, ..Identity::default() }).unwrap();
             folder.open(Options::default()).unwrap();
-        };
-        save(DISK_FORMAT.newest);
-        Folder::lock(directory.path()).unwrap();
-        for required_format in [later, DISK_FORMAT.newest] {
-            save(required_format);
-            assert!(matches!(Folder::lock(directory.path()), Err(Error::NewerFormat(it)) if it == later));
+            assert_eq!(folder.stamp().unwrap(), Some(stamp));
         }
     }
 

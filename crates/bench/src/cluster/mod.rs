@@ -367,6 +367,11 @@ impl LocalCluster {
         self.options.environment = environment;
     }
 
+    /// Nodes that start from now on run this program.
+    pub fn set_broker(&mut self, broker: impl Into<PathBuf>) {
+        self.options.broker = broker.into();
+    }
+
     /// Starts a node that is down, on whatever its folder holds.
     pub fn start_node(&mut self, node: NodeId) -> Result<()> {
         ensure!(self.pid(node).is_none(), "node {node} is up already");
