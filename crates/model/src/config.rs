@@ -79,7 +79,10 @@ pub struct Config {
     pub cache_age: Duration,
     /// A checkpoint starts after this much log, or sooner if its calls are small, which bounds what a restart must replay.
     pub checkpoint_bytes: u64,
-    /// Or after this long, if anything has changed.
+    /// A node that does more work than that in this time waits for up to three times as much. Each checkpoint writes every
+    /// streaming channel's record again, and the index must then merge them (journal 4051).
+    pub checkpoint_spacing: Duration,
+    /// One also starts after this long, if anything has changed.
     pub checkpoint_age: Duration,
     /// How many changed records a worker copies for a checkpoint in one step.
     pub checkpoint_slice: usize,
@@ -164,6 +167,7 @@ impl Default for Config {
             cache_bytes: 1 << 30,
             cache_age: Duration::from_secs(120),
             checkpoint_bytes: 128 << 20,
+            checkpoint_spacing: Duration::from_secs(1),
             checkpoint_age: Duration::from_secs(10),
             checkpoint_slice: 1_024,
             retained_entries: 1 << 20,

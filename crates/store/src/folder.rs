@@ -49,7 +49,7 @@ const SET_ASIDE_AT: &str = "cluster-version";
 /// A start that finds less free than this releases the reserve, since it may write before the store is open.
 const START_BYTES: u64 = 1 << 20;
 /// So many segments reach back beyond the last checkpoint.
-const SEGMENTS_SEARCHED: usize = 8;
+const SEGMENTS_SEARCHED: usize = 24;
 
 /// Whose a folder is.
 #[derive(Clone, PartialEq, Message)]

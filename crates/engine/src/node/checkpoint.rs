@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use runnel_model::config::{CALL_BYTES, CHEAP_CALL_BYTES};
+use runnel_model::config::{CALL_BYTES, CHEAP_CALL_BYTES, Config};
 use runnel_model::counters::Counters;
 use runnel_model::message::Address;
 use runnel_model::notes::{Note, Witnessed};
@@ -23,6 +23,8 @@ use crate::worker::{CheckpointPlan, Collected, Worker};
 const SORTING_INTERVAL: Duration = Duration::from_secs(1);
 /// A checkpoint is deferred only until the node has so many times the usual work.
 const MAX_DEFERRED_WORK: u64 = 2;
+/// However busy the node is, one is due after so many times `checkpoint_bytes`. Sends are refused at eight times.
+const MAX_SPACED_WORK: u64 = 3;
 
 #[derive(Default)]
 enum Phase {
@@ -50,6 +52,8 @@ pub struct Checkpoints {
     was_wanted: bool,
     /// Between the beginnings of the last two.
     interval: Duration,
+    /// The work that the node did between those, for each `checkpoint_spacing`.
+    work_per_spacing: u64,
     /// By how many parts in a hundred the next one comes early. A shard's replicas see the same traffic,
     /// and without this would all burden their disks at the same moment.
     early: u32,
@@ -65,6 +69,11 @@ impl Checkpoints {
     /// Whether one could begin now.
     pub fn is_idle(&self) -> bool {
         matches!(self.phase, Phase::Idle)
+    }
+
+    /// After how much work one is due.
+    fn usual_work(&self, config: &Config) -> u64 {
+        self.work_per_spacing.clamp(config.checkpoint_bytes, MAX_SPACED_WORK * config.checkpoint_bytes)
     }
 
     /// The work since the last one began, in bytes of log.
@@ -128,8 +137,9 @@ impl Node {
         let age = config.checkpoint_age * percent / 100 / if wants_room { 10 } else { 1 };
         // The first comes at once: a shard can't be given to another node before it has had one.
         let is_old = self.now >= began_at + age || began == Address(0);
+        let due_work = if wants_room { config.checkpoint_bytes } else { self.checkpoints.usual_work(config) };
         self.checkpoints.work_since(tally, &self.workers.local().counters)
-            >= config.checkpoint_bytes * u64::from(percent) / 100
+            >= due_work * u64::from(percent) / 100
             || self.is_checkpoint_wanted
             || self.workers.quotas().room.is_running_out()
             || self.workers.quotas().room.is_debt_large()
@@ -144,7 +154,7 @@ impl Node {
         self.workers.shards().all(|replica| replica.state.offspring.is_empty())
             && !self.workers.quotas().room.is_running_out()
             && self.checkpoints.work_since(&self.tally, self.counters())
-                < MAX_DEFERRED_WORK * self.view.config.checkpoint_bytes
+                < MAX_DEFERRED_WORK * self.checkpoints.usual_work(&self.view.config)
     }
 
     fn write_first_note(&mut self, log: &mut impl Log) -> Address {
@@ -180,6 +190,8 @@ impl Node {
         let stale = self.checkpoints.last.address;
         let work = replay_work(&self.tally, &self.workers.local().counters);
         self.checkpoints.interval = self.now.since(self.checkpoints.last.at);
+        let spacings = self.view.config.checkpoint_spacing.div_duration_f64(self.checkpoints.interval);
+        self.checkpoints.work_per_spacing = ((work - self.checkpoints.last.work) as f64 * spacings) as u64;
         self.checkpoints.last = Beginning { at: self.now, address: replay_from, work };
         let to_carry: u64 = self.workers.shards().map(|replica| replica.bytes_before(stale)).sum();
         self.checkpoints.is_log_pinned = to_carry > self.workers.quotas().room.for_carrying();
@@ -213,6 +225,7 @@ impl Node {
         checkpoint.unfollowed = unfollowed.map(|replica| replica.state.space).collect();
         checkpoint.room_wanted = self.room_keeper.wanted;
         checkpoint.allows_sorting = self.checkpoints.interval >= SORTING_INTERVAL
+            && self.checkpoints.work_per_spacing <= self.view.config.checkpoint_bytes
             && self.workers.shards().all(Shard::is_checkpoint_everywhere);
         checkpoint.erasure = self.erasure.order;
         checkpoint.backup = self.backup_to_keep();

@@ -84,6 +84,22 @@ fn checkpoints_that_several_workers_collect_lose_nothing_in_a_loss_of_power() {
 }
 
 #[test]
+fn a_busy_node_spaces_its_checkpoints_out_and_loses_nothing_in_a_loss_of_power() {
+    play_with_workers(
+        |setup| (setup.config.checkpoint_bytes, setup.config.checkpoint_spacing) = (8 << 10, seconds(1)),
+        |world, client, channels| {
+            let count = |world: &World, name| world.store_counter(A, name).unwrap();
+            let before = count(world, "log_bytes") / (8 << 10);
+            (0..300).for_each(|_| send_to_each(world, client, channels));
+            // The log is only a part of the work, so without spacing there would be more than this.
+            assert!((1..count(world, "log_bytes") / (8 << 10) - before).contains(&world.status(A).unwrap().counters["checkpoints"]));
+            [A, B, C].into_iter().for_each(|node| world.cut_power(node));
+            [A, B, C].into_iter().for_each(|node| world.start(node));
+        },
+    );
+}
+
+#[test]
 fn no_worker_confirms_a_sync_once_the_witnesses_have_stopped_recording() {
     play_on(
         |seed| Setup { max_workers: 4, ..Setup::plain(5, seed) },

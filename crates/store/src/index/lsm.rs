@@ -36,8 +36,12 @@ const LEVEL_ONE_TABLES: u8 = 12;
 const LAST_LEVEL: u8 = 6;
 const LEVEL_ONE_BYTES: u64 = TABLE_BYTES * LEVEL_ONE_TABLES as u64;
 /// Every ingestion spans nearly all keys, so merging them down rewrites all of level 1. That waits
-/// until there are this many, or until they are as large as level 1 themselves.
+/// until there are this many, or until they take [`MERGE_AT_BYTES`].
 const MERGE_AT_TABLES: usize = 24;
+/// Most of a busy node's new entries are garbage within seconds, so a later merge has little more to write (journal 4051).
+const MERGE_AT_BYTES: u64 = 3 * LEVEL_ONE_BYTES;
+/// Beyond the size of level 1, the newest tables may take the free room divided by this.
+const AMPLE_DIVISOR: u64 = 16;
 /// A quiet node's checkpoints are this small, and more of them may gather.
 const TINY_BYTES: u64 = 128 << 10;
 const MERGE_AT_TINY_TABLES: usize = 96;
@@ -142,7 +146,7 @@ impl Lsm {
             || tables().count() >= MERGE_AT_TINY_TABLES;
         // The newest tables repeat each other's keys, so on a nearly full disk an early merge gives room back.
         let allowance = lsm_room::allowance(&self.path)?;
-        let is_large = before.l0().size() >= LEVEL_ONE_BYTES.min(allowance / 2);
+        let is_large = before.l0().size() >= (allowance / AMPLE_DIVISOR).clamp(LEVEL_ONE_BYTES, MERGE_AT_BYTES).min(allowance / 2);
         // Once a burst is over, what it has left would otherwise keep such a disk nearly full for minutes.
         let (tiny, from_burst): (Vec<u64>, Vec<u64>) =
             tables().map(|table| table.metadata.file_size).partition(|&bytes| bytes < TINY_BYTES);
