@@ -122,6 +122,7 @@ When you add an entry, add one line for it to the list where it belongs.
 
 ## Latency and CPU
 
+- [4051](4051-fewer-checkpoints-merges-and-segments.md) A very busy node makes a checkpoint a second, merges later, and has segments of 128 MiB.
 - [4050](4050-where-the-time-goes-on-three-nodes.md) The table of where a token waits at 2M and 3M a second, beside the limit.
 - [061](061-beyond-one-engine-thread.md) Which work moved from the event loop to other threads, and what each move gained.
 - [063](063-few-peers-or-scattered.md) A shard's replicas are neighbours on a ring, so that each node has few peers.

@@ -139,7 +139,13 @@ pub fn run(
     let node = membership.node;
     let damage = damage_watch.damage.clone();
     let avoids_old_tables = damage.avoids(Work::Merging);
-    let options = Options { clock: process_age, give_way, avoids_old_tables, ..Options::default() };
+    let options = Options {
+        clock: process_age,
+        give_way,
+        avoids_old_tables,
+        allows_long_segments: true,
+        ..Options::default()
+    };
     let Opened { store, buffer, writer, recovered } = folder.open(options)?;
     let mut limits = runnel_model::config::Config::default();
     limits.cache_bytes = config.cache_bytes.unwrap_or(limits.cache_bytes);

@@ -74,7 +74,7 @@ impl Scrubber {
         }
 
         let (segments, segment_bytes) = (&view.catalog.segments, u64::from(parts.options.segment_bytes));
-        let stored = segments.len() as u64 * segment_bytes;
+        let stored = segments.values().map(|&length| segment_bytes.max(length.into())).sum();
         let (mut spent, mut spoilt) = (0, Vec::new());
         self.place.segment = self.place.segment.or(segments.keys().next_back().map(|newest| newest.0));
         while spent < share(stored)

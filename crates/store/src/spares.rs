@@ -25,6 +25,8 @@ const MAX_READY: usize = 4;
 const MAX_READY_WHEN_BUSY: usize = 64;
 /// It gets them only if so many times their size is free, since nothing else counts on the room that spares hold.
 const AMPLE_ROOM: u64 = 4;
+/// A long segment has so many times the usual size.
+const LONG_FACTOR: u32 = 4;
 const ENDING: &str = ".spare";
 const RECYCLED: &str = "recycled-";
 
@@ -117,8 +119,8 @@ impl Spares {
     /// Recycles or removes the file of a segment that is no longer needed. Without a `length` the file has a bad
     /// sector, and is never recycled. Nothing may write to the file once this has begun.
     pub fn take_back(&self, segment: SegmentId, length: Option<u32>) -> io::Result<()> {
-        let usual = self.options.segment_bytes;
-        let fits = length.is_some_and(|length| length.abs_diff(usual) <= usual / 4);
+        let (usual, present) = (self.options.segment_bytes, self.throughput.segment_bytes());
+        let fits = length.is_some_and(|length| (usual - usual / 4..=present + present / 4).contains(&length));
         let is_wanted = fits && self.most_ready()? > self.ready.lock().len();
         let spare = if is_wanted { self.recycle(segment)? } else { None };
         self.own_sums.forget(segment)?;
@@ -172,13 +174,29 @@ impl Spares {
         if self.is_paused() {
             return Ok(0);
         }
-        Ok(if self.is_busy_with_ample_room()? { MAX_READY_WHEN_BUSY } else { MAX_READY })
+        let factor = (self.throughput.segment_bytes() / self.options.segment_bytes) as usize;
+        Ok(if self.is_busy_with_ample_room()? { MAX_READY_WHEN_BUSY / factor } else { MAX_READY })
+    }
+
+    /// Chooses the size of segments. Beginning one takes a dozen requests to the device, one after another, and a message
+    /// waits for that whenever two replicas' logs do it at once. So a very busy log begins fewer (journal 4051). Long ones
+    /// need ample room, since reclaiming copies a segment's survivors before it frees any.
+    fn follow_load(&self) -> io::Result<()> {
+        let is_long =
+            self.options.allows_long_segments && self.throughput.is_very_busy() && self.has_ample_room()?;
+        let bytes = self.options.segment_bytes * if is_long { LONG_FACTOR } else { 1 };
+        // The log's own thread would have to cut long spares short.
+        if self.throughput.set_segment_bytes(bytes) > bytes { self.remove_all_but(0) } else { Ok(()) }
     }
 
     /// Whether the log is busy, and so much is free that a few seconds of it make no difference.
     pub fn is_busy_with_ample_room(&self) -> io::Result<bool> {
+        Ok(self.throughput.is_busy() && self.has_ample_room()?)
+    }
+
+    fn has_ample_room(&self) -> io::Result<bool> {
         let ample = AMPLE_ROOM * MAX_READY_WHEN_BUSY as u64 * u64::from(self.options.segment_bytes);
-        Ok(self.throughput.is_busy() && !self.is_paused() && self.disk.free_bytes()? >= ample)
+        Ok(!self.is_paused() && self.disk.free_bytes()? >= ample)
     }
 
     fn remove_all_but(&self, count: usize) -> io::Result<()> {
@@ -206,6 +224,7 @@ impl Spares {
     /// that only a busy log needs, and stores the hashes of the segments that have been closed.
     pub fn pause(&self, paused: bool) -> io::Result<()> {
         self.paused.store(paused, Relaxed);
+        self.follow_load()?;
         self.remove_all_but(self.most_ready()?)?;
         if paused { Ok(()) } else { self.own_sums.save() }
     }

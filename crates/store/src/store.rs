@@ -99,9 +99,9 @@ impl Store {
             ledger.commit(Writes::default(), |_| {})?;
         }
 
-        let buffer = LogBuffer::new(replay.next_segment(), replay.number + 1, options.segment_bytes);
-        let segments = Segments::new(disk.clone(), replay.lengths);
         let throughput = Arc::new(Throughput::new(&options));
+        let buffer = LogBuffer::new(replay.next_segment(), replay.number + 1, throughput.clone());
+        let segments = Segments::new(disk.clone(), replay.lengths);
         let spares = Spares::new(
             disk.clone(),
             counters.clone(),

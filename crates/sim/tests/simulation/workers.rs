@@ -92,7 +92,10 @@ fn a_busy_node_spaces_its_checkpoints_out_and_loses_nothing_in_a_loss_of_power()
             let before = count(world, "log_bytes") / (8 << 10);
             (0..300).for_each(|_| send_to_each(world, client, channels));
             // The log is only a part of the work, so without spacing there would be more than this.
-            assert!((1..count(world, "log_bytes") / (8 << 10) - before).contains(&world.status(A).unwrap().counters["checkpoints"]));
+            assert!(
+                (1..count(world, "log_bytes") / (8 << 10) - before)
+                    .contains(&world.status(A).unwrap().counters["checkpoints"])
+            );
             [A, B, C].into_iter().for_each(|node| world.cut_power(node));
             [A, B, C].into_iter().for_each(|node| world.start(node));
         },

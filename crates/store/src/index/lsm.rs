@@ -146,7 +146,8 @@ impl Lsm {
             || tables().count() >= MERGE_AT_TINY_TABLES;
         // The newest tables repeat each other's keys, so on a nearly full disk an early merge gives room back.
         let allowance = lsm_room::allowance(&self.path)?;
-        let is_large = before.l0().size() >= (allowance / AMPLE_DIVISOR).clamp(LEVEL_ONE_BYTES, MERGE_AT_BYTES).min(allowance / 2);
+        let is_large = before.l0().size()
+            >= (allowance / AMPLE_DIVISOR).clamp(LEVEL_ONE_BYTES, MERGE_AT_BYTES).min(allowance / 2);
         // Once a burst is over, what it has left would otherwise keep such a disk nearly full for minutes.
         let (tiny, from_burst): (Vec<u64>, Vec<u64>) =
             tables().map(|table| table.metadata.file_size).partition(|&bytes| bytes < TINY_BYTES);

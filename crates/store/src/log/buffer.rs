@@ -3,10 +3,12 @@
 //! Threads take turns at appending, so an append only copies. The writer computes all checksums.
 
 use std::ops::Range;
+use std::sync::Arc;
 
 use runnel_model::message::Address;
 use runnel_model::storage::{EntryHeader, Log, MAX_ENTRY_BYTES, Mark};
 
+use super::Throughput;
 use super::frame::{self, HEADER_BYTES};
 use crate::segments::{SegmentId, offset_of};
 
@@ -23,7 +25,8 @@ const SHORTEST_DIVISOR: u32 = 8;
 /// The batch that is being filled. It does no IO.
 #[derive(Debug)]
 pub struct LogBuffer {
-    segment_bytes: u32,
+    throughput: Arc<Throughput>,
+    shortest_segment_bytes: u32,
     address: Address,
     number: u64,
     /// Room for the header, then the appends.
@@ -54,9 +57,10 @@ impl Batch {
 }
 
 impl LogBuffer {
-    pub(crate) fn new(segment: SegmentId, number: u64, segment_bytes: u32) -> LogBuffer {
+    pub(crate) fn new(segment: SegmentId, number: u64, throughput: Arc<Throughput>) -> LogBuffer {
         LogBuffer {
-            segment_bytes,
+            shortest_segment_bytes: throughput.segment_bytes() / SHORTEST_DIVISOR,
+            throughput,
             address: segment.at(0),
             number,
             bytes: vec![0; HEADER_BYTES],
@@ -100,7 +104,7 @@ impl LogBuffer {
         // The next batch's place is fixed before its size is known, so this one's stands in for it.
         let (segment, end) = (SegmentId::of(self.address), offset_of(self.address) + length as u32);
         let is_ending = self.ends_at.take().is_some_and(|least| end >= least);
-        let fits = end as usize + length <= self.segment_bytes as usize && !is_ending;
+        let fits = end as usize + length <= self.throughput.segment_bytes() as usize && !is_ending;
         self.address = if fits { segment.at(end) } else { segment.next().at(0) };
         self.number += 1;
         Some(batch)
@@ -133,7 +137,7 @@ impl Log for LogBuffer {
     }
 
     fn end_segment(&mut self) {
-        self.ends_at.get_or_insert(self.segment_bytes / SHORTEST_DIVISOR);
+        self.ends_at.get_or_insert(self.shortest_segment_bytes);
     }
 
     fn leave_segment(&mut self, address: Address) {

@@ -270,7 +270,7 @@ impl LogWriter {
 
     /// The offset at which a segment's last whole sector ends.
     fn segment_end(&self) -> usize {
-        self.parts.options.segment_bytes as usize / SECTOR_BYTES * SECTOR_BYTES
+        self.parts.throughput.segment_bytes() as usize / SECTOR_BYTES * SECTOR_BYTES
     }
 }
 

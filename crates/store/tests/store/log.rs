@@ -82,6 +82,39 @@ impl Written {
 
 #[test]
 fn a_crash_at_any_change_loses_nothing_that_was_synced() {
+    crash_at_every_change(TINY);
+}
+
+#[test]
+fn nor_does_one_while_segments_grow_long() {
+    crash_at_every_change(Options { allows_long_segments: true, ..TINY });
+}
+
+#[test]
+fn segments_are_long_only_while_the_log_is_very_busy_and_has_ample_room() {
+    static SECONDS: AtomicU64 = AtomicU64::new(0);
+    let clock = || Duration::from_secs(SECONDS.load(Relaxed));
+    let (drive, mut written) = (Drive::new(0), Written::default());
+    let mut opened = drive.open(Options { allows_long_segments: true, clock, ..TINY }).unwrap();
+    let mut longest_after = |seconds_per_batch| {
+        let mut longest = 0;
+        for round in 0..20 {
+            for _ in 0..20 {
+                SECONDS.fetch_add(seconds_per_batch, Relaxed);
+                written.write_one(&mut opened, vec![7; 800]).unwrap();
+                let offset = written.batches.last().unwrap()[0].0.0 as u32;
+                longest = if round < 10 { 0 } else { longest.max(offset) };
+            }
+            written.checkpoint(&opened).unwrap();
+        }
+        longest.div_ceil(TINY.segment_bytes)
+    };
+    assert_eq!([1, 0, 1, 0].map(&mut longest_after), [1, 4, 1, 4]);
+    drive.set_capacity(1 << 20);
+    assert_eq!(longest_after(0), 1);
+}
+
+fn crash_at_every_change(options: Options) {
     let (mut torn, mut reused) = (0, 0);
     for seed in 0..8 {
         for cut in 0.. {
@@ -90,7 +123,7 @@ fn a_crash_at_any_change_loses_nothing_that_was_synced() {
             // The later runs are cut at random, often during recovery itself.
             for limit in [cut, random() % 8, random() % 60] {
                 drive.fail_after(Some(limit));
-                let result = drive.open(TINY).and_then(|mut opened| {
+                let result = drive.open(options).and_then(|mut opened| {
                     let result = written.work(&mut opened, random);
                     reused += counter(&opened.store, "segments_from_spares");
                     result
