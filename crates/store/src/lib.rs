@@ -35,6 +35,7 @@ mod rescue;
 mod reserve;
 mod retained;
 mod runs;
+mod scanned;
 mod scrub;
 mod segments;
 mod spares;

@@ -28,6 +28,7 @@ use crate::log::{ENTRY_TRAILER_BYTES, strip_entry_trailer};
 use crate::parts::Parts;
 use crate::read_ahead::{MAX_SPAN_BYTES, ReadAhead};
 use crate::runs::{RunReader, moved_together, run_at};
+use crate::scanned::Scanned;
 use crate::segments::SegmentId;
 use crate::{erasure, repair};
 
@@ -192,9 +193,11 @@ fn local_messages(
 
     let last = read.last.min(first + u64::from(read.limit).saturating_sub(messages.len() as u64 + 1));
 
+    let start = Position::new(read.first.life, first);
+    let scanned = Scanned::new(&*index, finder.home(start), start, last);
     for seq in first..=read.last {
         let position = Position::new(read.first.life, seq);
-        finder.plan(parts, &*index, position, last, u64::from(read.budget) - cost)?;
+        finder.plan(parts, &scanned, position, last, u64::from(read.budget) - cost)?;
         let Some(found) = finder.find_planned(parts, &*index, position, slice.took)? else {
             if !messages.is_empty() {
                 (read.first.seq, read.since, read.so_far) = (seq, 0, messages);

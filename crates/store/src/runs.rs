@@ -22,7 +22,8 @@ use crate::index::Snapshot;
 use crate::keys::{IndexKey, Writes};
 use crate::segments::SegmentId;
 
-const LONGEST: u64 = 8 * RUN_LENGTH;
+/// The most messages in one run.
+pub const LONGEST: u64 = 8 * RUN_LENGTH;
 
 /// A number that is small if two lengths are close (zigzag encoding).
 #[inline]
@@ -205,6 +206,10 @@ mod tests {
             let all = (1..3).flat_map(|life| (1..700).map(move |seq| Position::new(life, seq)));
             for at in all.clone().chain(all.rev()) {
                 prop_assert_eq!(reader.find(&*index, SpaceId(1), at).unwrap(), expected.get(&at).copied());
+            }
+            let scanned = crate::scanned::Scanned::new(&*index, SpaceId(1), Position::new(1, 21), 200);
+            for at in (1..3).flat_map(|life| (1..700).map(move |seq| Position::new(life, seq))) {
+                prop_assert_eq!(reader.find(&scanned, SpaceId(1), at).unwrap(), expected.get(&at).copied());
             }
         }
     }
