@@ -168,3 +168,31 @@ func TestAHoldOutlastsItsTokenOverTLS(t *testing.T) {
 		return strings.Contains(err.Error(), "unknown authority")
 	})
 }
+
+func TestCreateGivesAChannelItsFormOnce(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	ctx, client := t.Context(), cluster.client(runnel.Config{})
+	form := runnel.Form{ContentType: "application/json", TTL: time.Minute, AbandonAfter: time.Hour}
+	equal(t, must(client.Create(ctx, "answer", form)).Seq, 0)
+	fails(t, errorOf(client.Create(ctx, "answer", runnel.Form{ContentType: "text/plain"})), runnel.ErrRefused, "OTHER_FORM")
+	sent := must(client.Send(ctx, "answer", []byte("1")))
+	equal(t, must(client.Create(ctx, "answer", form)), sent)
+	var inspected map[string]any
+	check(json.Unmarshal([]byte(cluster.run("channel inspect answer --json")), &inspected))
+	equal(t, []any{inspected["content_type"], inspected["ttl"]}, []any{"application/json", 60_000.0})
+}
+
+func TestAReplayOfManyPagesEndsAtTheEndOfAnOpenChannel(t *testing.T) {
+	t.Parallel()
+	client := startCluster(t).client(runnel.Config{})
+	writer, all := client.Writer(t.Context(), "log"), []string{}
+	for number := range 4_321 {
+		all = append(all, fmt.Sprint(number))
+		check(writer.Write([]byte(all[number])))
+	}
+	check(writer.Close())
+	equal(t, bodies(t, client, "log", runnel.Oldest()), all)
+	equal(t, bodies(t, client, "log", runnel.Last(2_000)), all[2_321:])
+	equal(t, len(bodies(t, client, "log", runnel.Last(0))), 0)
+}

@@ -58,36 +58,23 @@ func (p Page) Next() (start Start, hasMore bool) {
 	return FromStored(last.Next(), p.Generation), last.Compare(p.End) < 0
 }
 
+// Replay reads until it has reached the channel's end, and asks one page ahead. An error ends the sequence.
+func (c *Client) Replay(ctx context.Context, channel string, start Start) iter.Seq2[Message, error] {
+	return c.tail(ctx, &wire.Call{Topic: c.topic, Channel: []byte(channel), Kind: start.reading(0)})
+}
+
+func (s Start) reading(limit uint32) *wire.Call_Read {
+	read := &wire.Read{Limit: limit}
+	if s.read != nil {
+		read.Start, read.Generation = s.read.Start, s.read.Generation
+	}
+	return &wire.Call_Read{Read: read}
+}
+
 // Read returns one page, and moves no position. A page has at most limit messages, unless that is 0.
 // It never has more than 1,000, or much more than 1 MiB.
 func (c *Client) Read(ctx context.Context, channel string, start Start, limit uint32) (Page, error) {
-	return c.read(ctx, channel, start, &wire.Read{Limit: limit})
-}
-
-// Replay reads page by page until it has reached the channel's end. An error ends the sequence.
-func (c *Client) Replay(ctx context.Context, channel string, start Start) iter.Seq2[Message, error] {
-	return func(yield func(Message, error) bool) {
-		for next, hasMore := start, true; hasMore; {
-			page, err := c.read(ctx, channel, next, &wire.Read{MayEndEarly: true})
-			if err != nil {
-				yield(Message{}, err)
-				return
-			}
-			for _, message := range page.Messages {
-				if !yield(message, nil) {
-					return
-				}
-			}
-			next, hasMore = page.Next()
-		}
-	}
-}
-
-func (c *Client) read(ctx context.Context, channel string, start Start, read *wire.Read) (Page, error) {
-	if start.read != nil {
-		read.Start, read.Generation = start.read.Start, start.read.Generation
-	}
-	call, err := c.ask(ctx, channel, &wire.Call{Kind: &wire.Call_Read{Read: read}}, nil)
+	call, err := c.ask(ctx, channel, &wire.Call{Kind: start.reading(limit)}, nil)
 	from := call.answer.GetPage()
 	page := Page{make([]Message, len(from.GetMessages())), positionFrom(from.GetEnd()), from.GetGeneration()}
 	for index, message := range from.GetMessages() {

@@ -37,8 +37,13 @@ func (c *Client) Tail(ctx context.Context, channel string, options TailOptions) 
 	} else if options.After != (Position{}) {
 		first.Start, first.Generation = &wire.Follow_After{After: options.After.wire()}, &options.Generation
 	}
+	return c.tail(ctx, &wire.Call{Topic: c.topic, Channel: []byte(channel), Kind: &wire.Call_Follow{Follow: first}})
+}
+
+// tail gives the messages of a tail whose first call is a follow, or of a replay, whose first is a read.
+func (c *Client) tail(ctx context.Context, first *wire.Call) iter.Seq2[Message, error] {
 	return func(yield func(Message, error) bool) {
-		request, failure := encode(&wire.Call{Topic: c.topic, Channel: []byte(channel), Kind: &wire.Call_Follow{Follow: first}}, 0)
+		request, failure := encode(first, 0)
 		if failure != nil {
 			yield(Message{}, failure)
 			return

@@ -63,7 +63,7 @@ type Message struct {
 	Time time.Time
 	// Round rises whenever a hold's uncommitted messages are handed back. It is 0 for a message that was read.
 	Round uint64
-	// Generation is set by [Client.Tail]. Store it with the position, for [TailOptions].
+	// Generation is set by [Client.Tail] and [Client.Replay]. Store it with the position, for [TailOptions].
 	Generation uint64
 }
 

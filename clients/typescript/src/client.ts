@@ -383,31 +383,18 @@ export class Client implements AsyncDisposable {
 
   /** Replays one page, and moves nothing. */
   read(channel: string, options: ReadOptions = {}): Promise<Page> {
-    return limits.attemptWith(options, READ_OPTIONS, () => {
-      // On the wire, 0 means a full page.
-      const limit =
-        options.limit === undefined ? 0 : limits.integer("a limit", options.limit, 1, limits.MAX_UINT32);
-      const mayEndEarly = limits.flag("mayEndEarly", options.mayEndEarly ?? false);
-      const known = options.generation ?? (options.start ? pageGenerations.get(options.start) : undefined);
-      const generation = known === undefined ? undefined : BigInt(limits.integer("a generation", known));
-      return this.#ask(
-        channel,
-        { $case: "read", value: { start: startOf(options), limit, mayEndEarly, generation } },
-        (page) => pageFrom(page, this.#engine.items),
-        options,
-      );
-    });
+    return limits.attemptWith(options, READ_OPTIONS, () =>
+      this.#ask(channel, reading(options), (page) => pageFrom(page, this.#engine.items), options),
+    );
   }
 
-  /** Like `read`, but goes on page by page until it has reached the channel's end. */
-  async *replay(channel: string, options: ReadOptions = {}): AsyncGenerator<Message, void> {
-    limits.checkOptions(options, READ_OPTIONS);
-    for (;;) {
-      const page = await this.read(channel, { mayEndEarly: true, ...options });
-      yield* page.messages;
-      if (!page.nextStart) return;
-      options = { ...options, start: page.nextStart, last: undefined, generation: undefined };
-    }
+  /** Like `read`, but goes on until it has reached the channel's end. It asks one page ahead. */
+  replay(channel: string, options: ReadOptions = {}): AsyncGenerator<Message, void> {
+    const request = () => {
+      limits.checkOptions(options, READ_OPTIONS);
+      return new Call(limits.onChannel(channel, options.topic), reading(options)).encode();
+    };
+    return tail(this.#engine, request, options);
   }
 
   /** Reads without a hold, and can wait for something to read. */
@@ -561,6 +548,16 @@ export class Client implements AsyncDisposable {
       options,
     );
   }
+}
+
+function reading(options: ReadOptions): { $case: "read"; value: wire.Read } {
+  // On the wire, 0 means a full page.
+  const limit =
+    options.limit === undefined ? 0 : limits.integer("a limit", options.limit, 1, limits.MAX_UINT32);
+  const mayEndEarly = limits.flag("mayEndEarly", options.mayEndEarly ?? false);
+  const known = options.generation ?? (options.start ? pageGenerations.get(options.start) : undefined);
+  const generation = known === undefined ? undefined : BigInt(limits.integer("a generation", known));
+  return { $case: "read", value: { start: startOf(options), limit, mayEndEarly, generation } };
 }
 
 function startOf({ start, last }: ReadOptions): wire.Read["start"] {

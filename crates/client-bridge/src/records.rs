@@ -121,7 +121,7 @@ records! {
         ReleaseWriter { writer: u64 },
         /// Like `Call`, but the messages of a read or a follow come as `Item`s, and are left out of the answer.
         Fetch { call: u64, made_at: f64, timeout: f64, request: &'a [u8] },
-        /// Begins a tail, whose id is the next number of a call. `request` is a `Call` with its first follow.
+        /// Begins a tail, whose id is the next number of a call. `request` is a `Call` with its first follow, or a replay's first read.
         OpenTail { tail: u64, timeout: f64, request: &'a [u8] },
         /// The application has taken all of a tail's messages since `TailPaused`, and wants more.
         ContinueTail { tail: u64 },

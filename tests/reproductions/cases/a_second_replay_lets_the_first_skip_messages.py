@@ -21,6 +21,8 @@ async def main() -> None:
     await asyncio.sleep(1)
     cluster.kill(3)
     await client.append("chat", [f"old {n}" for n in range(1000)])
+    # A replay asks one page ahead, so only its third comes after the salvage.
+    await client.append("chat", [f"old {n}" for n in range(1000, 2000)])
     replay = client.replay("chat")
     got = [(await anext(replay)).text]
     await asyncio.sleep(1)
@@ -30,9 +32,9 @@ async def main() -> None:
     result = await asyncio.to_thread(salvage, cluster, 1, 2)
     require(not result.returncode, f"The salvage failed: {result.stderr}")
     other = await runnel.Client(cluster.servers, timeout=30)
-    await other.append("chat", [f"new {n}" for n in range(1000)])
+    await other.append("chat", [f"new {n}" for n in range(2000)])
     if not os.environ.get("CONTROL"):
-        require(len([it async for it in client.replay("chat")]) == 1500, "The second replay was short.")
+        require(len([it async for it in client.replay("chat")]) == 2500, "The second replay was short.")
     try:
         got += [it.text async for it in replay]
     except runnel.Refused as error:
@@ -40,7 +42,7 @@ async def main() -> None:
     new = [it for it in got if it.startswith("new")]
     judge(
         new[:1] in ([], ["new 0"]),
-        f"The replay ended without an error, with {len(new)} of 1000 new messages, from {new[:1]} on.",
+        f"The replay ended without an error, with {len(new)} of 2000 new messages, from {new[:1]} on.",
     )
 
 

@@ -423,30 +423,18 @@ class Client:
                 is refused with `NOT_HELD` if a restore or a salvage has undone what came before it.
                 A `next_start` brings its own, and any other position counts as from before all of those.
         """
-        read = pb.Read(last=None if last is None else limits.integer("last", last))
+        read = _reading(start, last, generation)
         # `may_end_early` keeps a page within its timeout on any disk. It is off because a caller who asks for
         # the last 50 messages expects all 50. Turn it on in a loop over `next_start` (journal 1351).
         read.may_end_early = limits.flag("may_end_early", may_end_early)
         if limit is not None:
             # On the wire, 0 means a full page.
             read.limit = limits.integer("a limit", limit, 1, limits.MAX_UINT32)
-        if start is not None and last is not None:
-            raise Refused(Code.BAD_REQUEST, "a read takes `start` or `last`, not both")
-        if isinstance(start, datetime):
-            read.since = limits.moment(start, round_down=True)
-        elif start is not None:
-            # The field's name is a keyword in Python.
-            limits.put_position(getattr(read, "from"), start)
-            if generation is None and isinstance(start, PageStart):
-                generation = start.generation
-            if generation is not None:
-                read.generation = limits.integer("a generation", generation)
         return self._ask(
             pb.Call(read=read), functools.partial(as_page, self._engine.items), channel, topic, None, timeout
         )
 
-    @paged
-    async def replay(
+    def replay(
         self,
         channel: str,
         start: Position | datetime | None = None,
@@ -454,16 +442,15 @@ class Client:
         last: int | None = None,
         generation: int | None = None,
         topic: str = DEFAULT,
-    ) -> AsyncGenerator[Iterable[Message], None]:
-        """Like `read`, but goes on page by page until it has reached the channel's end."""
-        while True:
-            page = await self.read(
-                channel, start, last=last, may_end_early=True, generation=generation, topic=topic
-            )
-            yield page.messages
-            start, last, generation = page.next_start, None, None
-            if start is None:
-                return
+    ) -> AsyncIterator[Message]:
+        """Like `read`, but goes on until it has reached the channel's end. It asks one page ahead."""
+
+        def first_call() -> pb.Call:
+            wire = limits.call_on(channel, topic)
+            wire.read.CopyFrom(_reading(start, last, generation))
+            return wire
+
+        return Tail(self._engine, first_call)
 
     @refuses_through_future
     def follow(
@@ -639,3 +626,20 @@ class Client:
         except Refused as error:
             return self._engine.refuse(error)
         return self._engine.ask(Call(kind, convert), timeout)
+
+
+def _reading(start: Position | datetime | None, last: int | None, generation: int | None) -> pb.Read:
+    """Where a read or a replay starts."""
+    read = pb.Read(last=None if last is None else limits.integer("last", last))
+    if start is not None and last is not None:
+        raise Refused(Code.BAD_REQUEST, "a read takes `start` or `last`, not both")
+    if isinstance(start, datetime):
+        read.since = limits.moment(start, round_down=True)
+    elif start is not None:
+        # The field's name is a keyword in Python.
+        limits.put_position(getattr(read, "from"), start)
+        if generation is None and isinstance(start, PageStart):
+            generation = start.generation
+        if generation is not None:
+            read.generation = limits.integer("a generation", generation)
+    return read

@@ -202,7 +202,8 @@ class Engine(TurnEvents, Driver):
             if generation:
                 position = in_generation(position, generation)
             tailing.messages.append(Message(position, body, _headers(headers) if headers else (), time, 0))
-            tailing._wake()
+            if tailing._waiters:
+                tailing._wake()
 
     def on_tail_paused(self, tail: int) -> None:
         if tailing := self.tails.get(tail):

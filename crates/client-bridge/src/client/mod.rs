@@ -48,7 +48,7 @@ pub(crate) struct Client {
     fetches: HashSet<CallId>,
     writers: Writers,
     /// The tails that have not ended.
-    tails: HashSet<TailId>,
+    tails: HashMap<TailId, Option<Box<tails::Replay>>>,
     /// A run of `Cancel`s, which are carried out together because each search looks at every call.
     cancelled: BTreeSet<CallId>,
     /// The holds that the host knows of, which leaves out the loans that it has not taken.
@@ -126,7 +126,7 @@ impl Client {
             calls: HashMap::default(),
             fetches: HashSet::default(),
             writers: Writers::default(),
-            tails: HashSet::default(),
+            tails: HashMap::default(),
             cancelled: BTreeSet::new(),
             holds: HashMap::default(),
             readable: Vec::new(),
@@ -183,7 +183,7 @@ impl Client {
             | Command::AwaitWriter { .. }
             | Command::ReleaseWriter { .. } => self.carry_out_for_writer(command, events)?,
             Command::OpenTail { tail, timeout, request } => self.open_tail(TailId(tail), timeout, request)?,
-            Command::ContinueTail { tail } => self.continue_tail(TailId(tail)),
+            Command::ContinueTail { tail } => self.continue_tail(TailId(tail), events),
             Command::CloseTail { tail } => self.close_tail(TailId(tail)),
             Command::Fetch { call, made_at, timeout, request } => {
                 self.fetches.insert(CallId(call));

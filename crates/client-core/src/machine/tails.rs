@@ -9,6 +9,9 @@
 //!
 //! A call stays open while the application is busy with what was pushed. Its deadline then says nothing of how long the
 //! application has waited, so a tail runs out of time only in a call that has had no answer.
+//!
+//! A replay is a tail that ends at the channel's end. Its first call is a read. The others are plain follows that go on, which
+//! need no round of the log as a read does. Its driver makes the next call as it takes a page, and so asks one page ahead.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -16,14 +19,15 @@ use std::time::Duration;
 use bytes::Bytes;
 use runnel_proto::limits::{MAX_PAGE_ITEMS, MAX_WAIT, PAGE_BYTES};
 use runnel_proto::wire::call::Kind;
-use runnel_proto::wire::{Follow, Followed};
-use runnel_proto::{Code, Error, ShardId};
+use runnel_proto::wire::{self, Follow, Followed};
+use runnel_proto::{Code, Error, Position, ShardId};
 
 use super::Machine;
 use crate::agenda::{CallId, CallNumber, Ending, Output, TailId};
 use crate::call::{Call, Caller};
 use crate::channel::Channel;
 use crate::connection::{Haste, LINGER};
+use crate::message::{Message, Page, Start};
 use crate::operation::Operation;
 use crate::outcome::{Failure, Reply};
 use crate::time::Instant;
@@ -37,7 +41,7 @@ pub enum TailEvent {
     Waiting,
     /// Nothing more comes until [`Machine::continue_tail`].
     Idle,
-    /// The channel is closed, and its last page has been taken.
+    /// The last page of a closed channel, or of a replay, has been taken.
     Finished,
     /// It comes after the pages that had arrived, and is given again and again.
     Failed(Failure),
@@ -52,9 +56,19 @@ enum State {
     Failed(Failure),
 }
 
+#[derive(Clone, Copy, Debug)]
+enum Course {
+    UntilClosed,
+    /// A replay that has yet to read its first page, of so many messages at most.
+    ReplayFrom(Start, u32),
+    /// A replay, with the latest end of the channel that it has been told of.
+    ReplayTo(Position),
+}
+
 #[derive(Debug)]
 pub(super) struct Tail {
     channel: Channel,
+    course: Course,
     /// What its next call asks for.
     next: Follow,
     timeout: Duration,
@@ -69,6 +83,20 @@ pub(super) struct Tail {
 impl Tail {
     pub(super) fn note_number(&mut self, number: CallNumber) {
         self.state = State::Asking(Some(number));
+    }
+
+    /// Keeps a page of a replay, and says whether it is the last.
+    fn add_replayed(&mut self, mut page: Box<Followed>) -> bool {
+        // A follow that goes on may be answered from a state that is older than the first page's.
+        if let Course::ReplayTo(end) = self.course {
+            page.end = page.end.max(Some(end));
+        }
+        let end = page.end.unwrap_or_default();
+        (self.course, page.form) = (Course::ReplayTo(end), None);
+        self.next.go_on_from(&page);
+        let is_last = page.next_after() >= end;
+        self.pages.push_back(page);
+        is_last
     }
 
     /// Keeps an answer. It joins the last page if that has room, so a reader that is behind takes many at once.
@@ -112,11 +140,36 @@ impl Machine {
     /// The tail fails if the cluster says nothing for such a wait and the `timeout`, or at most twice the `timeout`.
     /// A `window` of 0 means 1 MiB.
     pub fn open_tail(&mut self, now: Instant, timeout: Duration, channel: Channel, first: Follow) -> TailId {
-        let id = TailId(self.new_call_id().0);
         let window = if first.window == 0 { PAGE_BYTES as u32 } else { first.window };
+        self.open(now, timeout, channel, Course::UntilClosed, Follow { window, ..first })
+    }
+
+    /// Begins a tail that reads from `start` until it has reached the channel's end. Each page may take the `timeout`, and
+    /// the first has at most `limit` messages. The pages have no form.
+    pub fn open_replay(
+        &mut self,
+        now: Instant,
+        timeout: Duration,
+        channel: Channel,
+        start: Start,
+        limit: u32,
+    ) -> TailId {
+        self.open(now, timeout, channel, Course::ReplayFrom(start, limit), Follow::default())
+    }
+
+    fn open(
+        &mut self,
+        now: Instant,
+        timeout: Duration,
+        channel: Channel,
+        course: Course,
+        next: Follow,
+    ) -> TailId {
+        let id = TailId(self.new_call_id().0);
         let tail = Tail {
             channel,
-            next: Follow { window, ..first },
+            course,
+            next,
             timeout,
             state: State::Idle,
             pushed_at: None,
@@ -197,7 +250,14 @@ impl Machine {
         if tail.pages.is_empty() {
             self.agenda.emit(Output::Tailed(id));
         }
+        let ending = match ending {
+            Ending::Done(Ok(Reply::Page(page))) => Ending::Done(Ok(Reply::Followed(as_followed(page)))),
+            other => other,
+        };
         tail.state = match ending {
+            Ending::Done(Ok(Reply::Followed(page))) if !matches!(tail.course, Course::UntilClosed) => {
+                if tail.add_replayed(page) { State::Finished } else { State::Idle }
+            }
             Ending::Done(Ok(Reply::Followed(page))) => {
                 let state = if page.is_finished() { State::Finished } else { State::Idle };
                 tail.add(page);
@@ -224,12 +284,30 @@ impl Machine {
     }
 }
 
+/// A read that finds nothing has reached the end.
+fn as_followed(Page { messages, end, generation }: Page) -> Box<Followed> {
+    let before = |Position { life, seq }| Position::new(life, seq.saturating_sub(1));
+    let after = messages.first().map_or(end, |first| before(first.position));
+    let to_wire = |Message { position, time, body, headers, .. }| wire::Message {
+        position: Some(position),
+        time,
+        body,
+        headers,
+    };
+    let messages = messages.into_iter().map(to_wire).collect();
+    Box::new(Followed { messages, after: Some(after), end: Some(end), generation, ..Followed::default() })
+}
+
 fn tail_call(now: Instant, id: TailId, tail: &mut Tail) -> Result<Box<Call>, Error> {
     // After a call that ran out of time, the wait counts from its latest answer.
     let waited = tail.pushed_at.take().map_or(Duration::ZERO, |at| now.saturating_duration_since(at));
     let wait = Duration::from_millis(tail.next.wait.into()).saturating_sub(waited);
     let follow = Follow { wait: wait.as_millis() as u32, ..tail.next };
-    let mut wire = Operation::Follow(tail.channel.clone(), follow).into_call(0)?;
+    let operation = match tail.course {
+        Course::ReplayFrom(start, limit) => Operation::ReadSome(tail.channel.clone(), start, limit),
+        _ => Operation::Follow(tail.channel.clone(), follow),
+    };
+    let mut wire = operation.into_call(0)?;
     if let Some(Kind::Follow(follow)) = &mut wire.kind {
         follow.window = tail.next.window;
     }

@@ -135,3 +135,26 @@ fn a_closed_tail_is_not_sent_again_and_its_late_answers_are_dropped() {
     stage.kill(1);
     assert_eq!(stage.requests(), NOTHING);
 }
+
+#[test]
+fn a_replay_goes_on_from_its_read_until_the_latest_end_that_it_has_been_told_of() {
+    let mut stage = Stage::new(config());
+    let (timeout, start) = (Duration::from_millis(DEADLINE_MS), runnel_client_core::Start::Oldest);
+    let replay = stage.machine.open_replay(stage.now, timeout, "chat".into(), start, 0);
+    stage.settle();
+    stage.opened(1, 1, SESSION);
+    let messages = vec![Message { position: Some(at(1)), ..Message::default() }];
+    stage.answer(
+        1,
+        1,
+        answer::Kind::Page(runnel_proto::wire::Page { messages, end: Some(at(3)), generation: 0 }),
+    );
+    for seq in 1..3 {
+        assert_eq!(take(&mut stage, replay), format!("{seq} to {seq}"));
+        assert!(stage.machine.continue_tail(stage.now, replay));
+        assert_eq!(asked(&mut stage), [Follow { wait: 0, window: 0, ..going_on(seq) }]);
+        // The first of these says that the channel ends with it, as a leader that has been deposed may.
+        stage.answer(1, seq + 1, page(seq + 1, false));
+    }
+    assert_eq!([take(&mut stage, replay), take(&mut stage, replay)], ["3 to 3", "Finished"]);
+}
