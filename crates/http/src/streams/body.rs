@@ -172,7 +172,7 @@ fn late() -> Problem {
     Problem::new(StatusCode::REQUEST_TIMEOUT, format!("a body must arrive in {PATIENCE:?}"))
 }
 
-fn too_large(max_bytes: usize) -> Problem {
+pub fn too_large(max_bytes: usize) -> Problem {
     Error::new(Code::MessageTooLarge, format!("this body may have {max_bytes} bytes; split it")).into()
 }
 

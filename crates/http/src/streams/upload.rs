@@ -195,7 +195,12 @@ impl Upload<'_> {
                 bytes += line.len();
                 match self.append_of(step.len(), &taken.slice_ref(line)) {
                     Ok(append) => step.push(append),
-                    Err(problem) => malformed = Some(problem),
+                    Err(problem) => {
+                        let number = self.stored + step.len() + 1;
+                        let message =
+                            format!("in line {number}, not counting blank ones, {}", problem.message);
+                        malformed = Some(Problem { message, ..problem });
+                    }
                 }
             }
             let messages = step.iter().map(|append| append.messages.len()).sum();

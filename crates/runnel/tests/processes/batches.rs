@@ -2,7 +2,8 @@
 
 use std::io::{Read, Write};
 use std::net::{Shutdown, SocketAddr, TcpStream};
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 
 use runnel_auth::{Action, Quota};
 use runnel_bench::cluster::http_addresses;
@@ -109,6 +110,7 @@ fn a_bad_line_is_refused_by_itself_and_a_bad_batch_as_a_whole() {
     let (_cluster, http) = watched_cluster(1);
     expect(201, http[0], "PUT /v1/stream/made", &[JSON], "");
     let large = json!({ "stream": "made", "json": vec![0; 10_001] }).to_string();
+    let padded = format!(r#"{{"channel": "a", "messages": [{{"body": ""}}{}]}}"#, " ".repeat(2 << 20));
     let lines = [
         ("\u{feff}{\"stream\": \"made\", \"json\": null}", 204),
         ("", 0),
@@ -124,6 +126,7 @@ fn a_bad_line_is_refused_by_itself_and_a_bad_batch_as_a_whole() {
         (r#"{"topic": "none", "channel": "a", "json": 1}"#, 404),
         (r#"{"topic": "streams/a", "channel": "b", "json": 1}"#, 400),
         (&large, 413),
+        (&padded, 413),
         (r#"{"channel": "bytes", "body_base64": "YQ=="}"#, 204),
         (
             r#"{"channel": "bytes", "messages": [{"body": "b", "headers": [{"name": "n", "value": "v"}]}]}"#,
@@ -174,6 +177,39 @@ fn a_stream_s_lines_keep_their_order_whoever_produces_them() {
     for stream in 0..7 {
         assert_eq!(numbers(http[1], &stream.to_string()), Vec::from_iter((stream..3_500).step_by(7)));
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn lines_without_producers_keep_their_order_while_their_shard_is_split() {
+    let (cluster, http) = watched_cluster(3);
+    let (client, is_done) = (cluster.client().await, Arc::new(AtomicBool::new(false)));
+    let (stop, node) = (is_done.clone(), http[0]);
+    let writer = std::thread::spawn(move || {
+        let mut unrefused = Vec::new();
+        for first in (0..).step_by(500).take_while(|&first| first == 0 || !stop.load(Relaxed)) {
+            let lines = (first..first + 500).map(|number| json!({ "channel": "a", "json": number }));
+            let answer = statuses(&outcomes(&request(node, BATCH, &[], &text(lines)).unwrap().body));
+            unrefused.extend((first..).zip(answer).filter(|(_, status)| [204, 504].contains(status)));
+        }
+        unrefused
+    });
+    for _ in 0..2 {
+        let before = client.describe().await.unwrap().shards.len();
+        let shard = client.locate("a").unwrap().shard;
+        until("the split is ordered", async || client.split_shard(shard).await.is_ok()).await;
+        until("the split is over", async || {
+            client.describe().await.unwrap().shards.iter().filter(|shard| !shard.is_pending).count() > before
+        })
+        .await;
+    }
+    is_done.store(true, Relaxed);
+    let (unrefused, stored) = (writer.join().unwrap(), read_all(&client, "a").await);
+    let mut stored =
+        stored.iter().map(|message| str::from_utf8(&message.body).unwrap().parse().unwrap()).peekable();
+    for (number, status) in unrefused {
+        assert!(stored.next_if_eq(&number).is_some() || status == 504, "{number}");
+    }
+    assert_eq!(stored.next(), None::<usize>);
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -97,7 +97,10 @@ async fn a_failure_says_how_much_is_stored_and_nothing_behind_it_is() {
     assert!(!exists(&client, "answer").await);
 
     let answer = expect(504, http, POST, &[JSON, CLOSED], "1\n2\n{\n4\n");
-    assert!(answer.body.contains("the first 2 lines are stored, and the rest is not"), "{answer:?}");
+    assert!(
+        answer.body.contains("the first 2 lines are stored, and the rest is not: in line 3,"),
+        "{answer:?}"
+    );
     assert_eq!((answer.header("stream-stored"), answer.header("stream-closed")), (Some("2"), None));
     assert_eq!(expect(200, http, GET, &[], "").body, "[1,2]");
 

@@ -13,7 +13,7 @@ use crate::streams::asked::Family;
 use crate::streams::preconditions::Required;
 use crate::streams::receipt::Posted;
 use crate::streams::terms::{self, Field, Head};
-use crate::streams::{extensions, headers, parts};
+use crate::streams::{body, extensions, headers, parts};
 
 /// An unknown key is refused, since it may be a misspelt condition.
 #[derive(Deserialize)]
@@ -90,6 +90,10 @@ impl<'a> Line<'a> {
             (None, None, Some(encoded), None) => extensions::bytes("body", None, Some(encoded.clone()))?,
             (None, None, None, Some(_)) if self.family() == Family::Stream => {
                 return Err(Problem::bad_request("`messages` goes with `channel`, and not with `stream`"));
+            }
+            // Its size bounds what it takes while it is parsed, before room is made for its messages.
+            (None, None, None, Some(list)) if list.get().len() > body::WHOLE_BYTES => {
+                return Err(body::too_large(body::WHOLE_BYTES));
             }
             (None, None, None, Some(_)) => Bytes::new(),
             _ => {
