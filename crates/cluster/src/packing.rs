@@ -22,7 +22,7 @@ impl Protocol for Items {
     /// A fault in a slot would otherwise reach a follower's log, in every later message of its channel.
     const HAS_CHECKSUM: bool = true;
 
-    fn pack(item: &[u8], key: &mut Vec<u8>, out: &mut Packing<Self>) {
+    fn pack<'a>(item: &'a [u8], key: &mut Vec<u8>, out: &mut Packing<'a, Self>) {
         let mut splitter = Splitter { rest: item, key, out };
         if let Some(message) = fields(item, ITEM).flat_map(|item| fields(item, RAFT)).next()
             && let [SHARD_KEY, from_shard @ ..] = message

@@ -29,8 +29,8 @@ const MESSAGE: u8 = 4;
 pub struct Splitter<'a, 'b, P> {
     /// What has not been given to `out` of the item.
     pub rest: &'a [u8],
-    pub key: &'a mut Vec<u8>,
-    pub out: &'a mut Packing<'b, P>,
+    pub key: &'b mut Vec<u8>,
+    pub out: &'b mut Packing<'a, P>,
 }
 
 #[derive(Clone, Copy)]
@@ -49,9 +49,9 @@ struct Parts<'a> {
     record: Record<'a>,
 }
 
-impl<P: Protocol> Splitter<'_, '_, P> {
+impl<'a, P: Protocol> Splitter<'a, '_, P> {
     /// Takes the commands of an entry, whose `data` lies in the rest of the item.
-    pub fn entry(&mut self, shard: u64, data: &[u8]) {
+    pub fn entry(&mut self, shard: u64, data: &'a [u8]) {
         let (mut reader, mut payer) = (Reader(data.get(TIME_BYTES..).unwrap_or_default()), 0);
         while let (from, Ok(command)) = (reader.0, Command::decode(&mut reader)) {
             let bytes = &from[..from.len() - reader.0.len()];
@@ -80,7 +80,7 @@ impl<P: Protocol> Splitter<'_, '_, P> {
     }
 
     #[inline]
-    fn call(&mut self, scope: Scope, shape: u8, bytes: &[u8]) -> Option<()> {
+    fn call(&mut self, scope: Scope, shape: u8, bytes: &'a [u8]) -> Option<()> {
         let (mut rest, mut parts) = (bytes, Parts { shape, ..Parts::default() });
         take_origin(&mut rest, &mut parts)?;
         match shape {
@@ -118,7 +118,7 @@ impl<P: Protocol> Splitter<'_, '_, P> {
     }
 
     #[inline]
-    fn add(&mut self, Scope { shard, payer, session }: Scope, parts: Parts, original: &[u8]) {
+    fn add(&mut self, Scope { shard, payer, session }: Scope, parts: Parts, original: &'a [u8]) {
         let gap = original.as_ptr().addr() - self.rest.as_ptr().addr();
         self.out.literal(&self.rest[..gap]);
         self.rest = &self.rest[gap + original.len()..];

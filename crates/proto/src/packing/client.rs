@@ -21,6 +21,8 @@ const DELIVERY: u8 = 3;
 const DELIVERY_WITH_HEADERS: u8 = 4;
 const FOLLOWED: u8 = 5;
 const DONE: u8 = 6;
+const APPENDED: u8 = 7;
+const FOLLOWED_MESSAGE: u8 = 8;
 
 const SALT_KEY: [u8; 2] = [0xc5, 0x02];
 const PREVIOUS_KEY: [u8; 2] = [0x90, 0x03];
@@ -67,7 +69,7 @@ impl Protocol for Requests {
     const HAS_CHECKSUM: bool = false;
 
     #[inline]
-    fn pack(item: &[u8], key: &mut Vec<u8>, out: &mut Packing<Self>) {
+    fn pack<'a>(item: &'a [u8], key: &mut Vec<u8>, out: &mut Packing<'a, Self>) {
         match read_call(item, key) {
             Some(record) => out.record(record, item),
             None => out.literal(item),
@@ -146,7 +148,7 @@ impl Protocol for Events {
     const HAS_CHECKSUM: bool = false;
 
     #[inline]
-    fn pack(item: &[u8], key: &mut Vec<u8>, out: &mut Packing<Self>) {
+    fn pack<'a>(item: &'a [u8], key: &mut Vec<u8>, out: &mut Packing<'a, Self>) {
         match read_event(item, key) {
             Some(record) => out.record(record, item),
             None => out.literal(item),
@@ -156,7 +158,7 @@ impl Protocol for Events {
     #[inline]
     fn write(Record { mut key, numbers, body, .. }: Record, out: &mut Vec<u8>) -> Option<()> {
         let (shape, shard) = (*key.split_off_first()?, varint::take(&mut key)?);
-        let ([life, seq, third, _], mut id) = (numbers, || varint::take(&mut key));
+        let ([life, seq, third, unread], mut id) = (numbers, || varint::take(&mut key));
         let position = Position::new(life, seq);
         let mut begin = |event, id, field, length| {
             out.push(ITEM_TAG);
@@ -172,6 +174,26 @@ impl Protocol for Events {
                 put_number(out, 2, seq);
             }
             DONE => begin(1, third, 4, 0),
+            APPENDED => {
+                begin(1, third, 12, body.len());
+                out.extend_from_slice(body);
+            }
+            FOLLOWED_MESSAGE => {
+                let [after, end] =
+                    [seq.wrapping_sub(1), seq.wrapping_add(unread)].map(|seq| Position::new(life, seq));
+                let (number, message) =
+                    (id()?, nested_len(position_len(position)) + number_len(third) + nested_len(body.len()));
+                let positions = nested_len(position_len(after)) + nested_len(position_len(end));
+                begin(1, number, 13, nested_len(message) + positions + key.len());
+                begin_nested(out, 1, message);
+                put_position(out, 1, position);
+                put_number(out, 2, third);
+                begin_nested(out, 3, body.len());
+                out.extend_from_slice(body);
+                put_position(out, 2, after);
+                put_position(out, 3, end);
+                out.extend_from_slice(key);
+            }
             FOLLOWED => {
                 begin(1, id()?, 13, body.len());
                 out.extend_from_slice(body);
@@ -192,7 +214,7 @@ impl Protocol for Events {
     }
 }
 
-/// A hold's token and a follow's number each belong to one channel. The keys without either have no bodies.
+/// A hold's token and a follow's number each belong to one channel. The keys without either have no text.
 #[inline]
 fn read_event<'a>(item: &'a [u8], key: &'a mut Vec<u8>) -> Option<Record<'a>> {
     let event = only(item, 1)?.0;
@@ -204,20 +226,44 @@ fn read_event<'a>(item: &'a [u8], key: &'a mut Vec<u8>) -> Option<Record<'a>> {
     let (shape, numbers, body) = match (is_answer, field) {
         (true, 3) => (SENT, read_position(inner, id)?, &[][..]),
         (true, 4) if inner.0.is_empty() => (DONE, [0, 0, id, 0], inner.0),
+        (true, 12) => (APPENDED, [0, 0, id, 0], inner.0),
+        (true, 13) if let Some((record, tail)) = read_followed_message(inner.0) => {
+            begin_key(key, FOLLOWED_MESSAGE, shard);
+            varint::put(id, key);
+            key.extend_from_slice(tail);
+            return Some(Record { key, ..record });
+        }
         (true, 13) => (FOLLOWED, [0; 4], inner.0),
         (false, 3) => {
-            let position = inner.take_key(1, LENGTH_DELIMITED).then(|| inner.take_delimited())??;
-            let numbers = read_position(Fields(position), inner.number(2)?)?;
+            let numbers = read_position(nested(&mut inner, 1)?, inner.number(2)?)?;
             only(inner.0, 3)
                 .map_or((DELIVERY_WITH_HEADERS, numbers, inner.0), |body| (DELIVERY, numbers, body.0))
         }
         _ => return None,
     };
     begin_key(key, shape, shard);
-    if !matches!(shape, SENT | DONE) {
+    if !matches!(shape, SENT | DONE | APPENDED) {
         varint::put(id, key);
     }
     Some(Record { key, numbers, hashes: [0; 2], body })
+}
+
+/// A page with one message that has no headers, and the page's bytes after `end`.
+#[inline]
+fn read_followed_message(page: &[u8]) -> Option<(Record<'_>, &[u8])> {
+    let mut page = Fields(page);
+    let mut message = nested(&mut page, 1)?;
+    let [life, seq, time, _] = read_position(nested(&mut message, 1)?, message.number(2)?)?;
+    let body = only(message.0, 3)?.0;
+    let (after, end) = (read_position(nested(&mut page, 2)?, 0)?, read_position(nested(&mut page, 3)?, 0)?);
+    let record = Record { numbers: [life, seq, time, end[1].wrapping_sub(seq)], body, ..Record::default() };
+    (after[..2] == [life, seq.wrapping_sub(1)] && end[0] == life).then_some((record, page.0))
+}
+
+/// The contents of a field, which must come next.
+#[inline(always)]
+fn nested<'a>(outer: &mut Fields<'a>, field: u16) -> Option<Fields<'a>> {
+    outer.take_key(field, LENGTH_DELIMITED).then(|| outer.take_delimited())?.map(Fields)
 }
 
 #[inline(always)]
@@ -230,8 +276,7 @@ fn read_position(mut fields: Fields, third: u64) -> Option<[u64; 4]> {
 #[inline(always)]
 fn only(message: &[u8], field: u16) -> Option<Fields<'_>> {
     let mut outer = Fields(message);
-    let inner = outer.take_key(field, LENGTH_DELIMITED).then(|| outer.take_delimited())??;
-    outer.0.is_empty().then_some(Fields(inner))
+    nested(&mut outer, field).filter(|_| outer.0.is_empty())
 }
 
 #[inline(always)]

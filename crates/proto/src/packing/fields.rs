@@ -49,9 +49,23 @@ pub fn put_changes(old: &[u8], mut new: &[u8], out: &mut Vec<u8>) {
     }
 }
 
-/// Takes changes off `rest`, and replaces `new` by what they make of `old`. `None` if that is longer than `most`.
+/// Takes the changes of one body off the front.
 #[inline]
-pub fn take_changes(old: &[u8], rest: &mut &[u8], most: usize, new: &mut Vec<u8>) -> Option<()> {
+pub fn take_changes<'a>(bytes: &mut &'a [u8]) -> Option<&'a [u8]> {
+    let mut rest = *bytes;
+    loop {
+        let (_copied, field) = (varint::take(&mut rest)?, varint::take(&mut rest)?);
+        rest.split_off(..usize::try_from(field >> 2).ok()?)?;
+        if field & 3 != ANOTHER {
+            return bytes.split_off(..bytes.len() - rest.len());
+        }
+    }
+}
+
+/// Replaces `new` by what the changes make of `old`. `None` if that is longer than `most`.
+#[inline]
+pub fn apply_changes(old: &[u8], mut changes: &[u8], most: usize, new: &mut Vec<u8>) -> Option<()> {
+    let rest = &mut changes;
     new.clear();
     let mut add = |bytes: &[u8]| (new.len() + bytes.len() <= most).then(|| new.extend_from_slice(bytes));
     let mut old_rest = old;

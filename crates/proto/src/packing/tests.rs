@@ -1,13 +1,13 @@
-use bytes::BytesMut;
+use bytes::{Bytes, BytesMut};
 use proptest::prelude::*;
 
 use super::*;
-use crate::Position;
-use crate::frame::{self, Writer};
+use crate::frame::{self, LENGTH_BYTES, Writer};
 use crate::wire::{
-    Answer, Append, Call, Delivery, Empty, Event, Followed, Header, Message, Request, Send, answer, call,
-    event, request,
+    Answer, Append, Appended, Call, Delivery, Empty, Event, Followed, Header, Message, Request, Send, answer,
+    call, event, request,
 };
+use crate::{Code, Error, Position};
 
 fn packer<P: Protocol>(slots: usize) -> Packer<P> {
     let mut packer = Packer::default();
@@ -98,7 +98,7 @@ prop_compose! {
 prop_compose! {
     fn event()(
         [number, life, seq, time] in [(); 4].map(|()| number()),
-        (shard, token, body, headers, kind) in (0..2_u32, 0..3_u64, body(), headers(), 0..7),
+        (shard, token, body, headers, kind) in (0..2_u32, 0..3_u64, body(), headers(), 0..10),
     ) -> Event {
         let position = Position::new(life, seq);
         let message = Message { position: (kind != 6).then_some(position), time, body, headers };
@@ -107,6 +107,14 @@ prop_compose! {
             0 => answer(number, answer::Kind::Sent(position)),
             1 => answer(number, answer::Kind::Done(Empty {})),
             2 => answer(token, answer::Kind::Followed(Box::new(Followed { messages: vec![message], ..Followed::default() }))),
+            7 => answer(number, answer::Kind::Appended(Appended { end: Some(position), ..Appended::default() })),
+            8 | 9 => answer(token, answer::Kind::Followed(Box::new(Followed {
+                messages: vec![message],
+                after: Some(Position::new(life, seq.saturating_sub(1))),
+                end: Some(Position::new(life, seq.max(number))),
+                stands: kind == 8,
+                ..Followed::default()
+            }))),
             3 => event::Kind::Pong(Empty {}),
             _ => event::Kind::Delivery(Delivery { shard, token, message: Some(message) }),
         }) }
@@ -127,9 +135,8 @@ fn assert_bounded<P: Protocol>(items: &[impl prost::Message], changes: &[(prop::
     let (mut packed, mut unpacker) = (packer::<P>(4).pack(&framed(items)), Unpacker::<P>::new(4));
     changes.iter().for_each(|(at, byte)| *at.get_mut(&mut packed) = *byte);
     assert!(unpacked(&mut unpacker, &packed).err().is_none_or(|error| error.code() == Code::BadFrame));
-    assert!(
-        unpacker.slots.len() <= 4 && unpacker.slots.iter().all(|slot| slot.bytes.capacity() <= SLOT_BYTES)
-    );
+    let (slots, largest) = unpacker.memory();
+    assert!(slots <= 4 && largest <= SLOT_BYTES);
 }
 
 proptest! {
@@ -194,6 +201,22 @@ fn the_bytes_are_those_of_the_reference() {
     );
     let delivered = packed_bytes::<Events>(&[delivery(1, 1, &chunk("Hi")), delivery(1, 2, &chunk(" you"))]);
     assert_eq!(delivered, 10);
+}
+
+#[test]
+fn the_next_message_of_a_follow_takes_as_little_as_a_delivery() {
+    let page = |seq, text| {
+        let Some(event::Kind::Delivery(Delivery { message, .. })) = delivery(1, seq, &chunk(text)).kind
+        else {
+            panic!()
+        };
+        let (after, end) = (Some(Position::new(9, seq - 1)), Some(Position::new(9, seq)));
+        let page =
+            Followed { messages: Vec::from_iter(message), after, end, stands: true, ..Followed::default() };
+        let answer = Answer { shard: 3, number: 70, kind: Some(answer::Kind::Followed(page.into())) };
+        Event { kind: Some(event::Kind::Answer(answer)) }
+    };
+    assert_eq!(packed_bytes::<Events>(&[page(1, "Hi"), page(2, " you")]), 10);
 }
 
 #[test]

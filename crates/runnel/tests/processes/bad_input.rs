@@ -225,3 +225,24 @@ async fn garbage_and_half_sent_frames_harm_nothing() {
     ledger.verify(&client).await;
     cluster.until_whole();
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_packed_frame_that_was_not_agreed_or_is_malformed_ends_only_its_connection() {
+    let cluster = Cluster::start(1);
+    let client = cluster.client().await;
+    let ping = &b"\0\x10\x0a\x02\x2a\0"[..];
+    let (ungranted_slot, cut_short) = (&b"\0\x02\x03\0\x01\0\0"[..], &ping[..4]);
+    let too_much = [&[0][..], &ping[1..].repeat(10_000)].concat();
+    for (unpacks, packed) in [(false, ping), (true, ungranted_slot), (true, cut_short), (true, &too_much)] {
+        let mut socket = Socket::greet(cluster.address(NODE), Hello { unpacks, ..hello() });
+        socket.expect(|event| matches!(event, event::Kind::Welcome(_)).then_some(()));
+        let framed = |frame: &[u8]| [&(frame.len() as u32).to_be_bytes(), frame].concat();
+        if unpacks {
+            socket.write(&framed(ping));
+            socket.expect(|event| matches!(event, event::Kind::Pong(_)).then_some(()));
+        }
+        socket.write(&framed(packed));
+        socket.expect_fatal(Code::BadFrame);
+    }
+    client.send("chat", "hello").await.unwrap();
+}
