@@ -119,6 +119,12 @@ impl Writer {
         self.bytes[self.open..][..LENGTH_BYTES].copy_from_slice(&length.to_be_bytes());
     }
 
+    /// What has been gathered so far.
+    #[inline]
+    pub fn gathered(&self) -> &[u8] {
+        &self.bytes
+    }
+
     /// The bytes gathered so far.
     pub fn len(&self) -> usize {
         self.bytes.len()

@@ -10,7 +10,7 @@ pub mod audit;
 pub mod consensus;
 pub mod context;
 pub mod leader;
-mod prefetch;
+pub mod prefetch;
 pub mod shard;
 pub mod state;
 pub mod timer;

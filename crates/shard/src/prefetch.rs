@@ -14,3 +14,36 @@ pub fn prefetch<T: ?Sized>(value: &T) {
     (0..bytes).step_by(CACHE_LINE_BYTES).for_each(fetch);
     fetch(bytes.saturating_sub(1));
 }
+
+/// Fetches only the line in which a value begins.
+#[inline(always)]
+pub fn prefetch_line<T: ?Sized>(value: &T) {
+    branches::prefetch_read_data::<u8, 0>(std::ptr::from_ref(value).cast());
+}
+
+/// Fetches the line in which a list's item after this one would end.
+#[inline(always)]
+pub fn prefetch_after<T>(item: &T) {
+    branches::prefetch_read_data::<u8, 0>(
+        std::ptr::from_ref(item).wrapping_add(2).cast::<u8>().wrapping_sub(1),
+    );
+}
+
+/// Fetches the lines that the next small message will take in a buffer which has these bytes so far.
+#[inline(always)]
+pub fn prefetch_room(buffer: &[u8]) {
+    if !buffer.is_empty() {
+        let end = buffer.as_ptr_range().end;
+        (0..4).for_each(|line| {
+            branches::prefetch_write_data::<u8, 0>(end.wrapping_add(line * CACHE_LINE_BYTES))
+        });
+    }
+}
+
+/// A command is applied after three stages of fetching, each of which reads only what the one before has asked for.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Stage {
+    First,
+    Second,
+    Third,
+}

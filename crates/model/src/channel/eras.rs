@@ -123,11 +123,13 @@ impl Eras {
     }
 
     /// The era that is in force.
+    #[inline]
     pub fn present(&self) -> &Era {
         self.all.last().expect("a topic has an era")
     }
 
     /// The settings that are in force.
+    #[inline]
     pub fn topic(&self) -> &Topic {
         &self.present().topic
     }

@@ -22,7 +22,6 @@ mod lease;
 mod owner;
 mod producers;
 mod rules;
-mod stream;
 #[cfg(test)]
 mod tests;
 mod writers;
@@ -43,7 +42,6 @@ pub use lead::Lead;
 pub use lease::{NO_SESSION, lease_slack};
 pub use owner::{Lease, Loan, Owner, Tenure};
 pub use producers::Producer;
-pub use stream::{Attached, Stream};
 
 use crate::codec::copy_all;
 use crate::ids::{GroupId, LogTime, TopicId};

@@ -98,7 +98,7 @@ impl Record {
     /// The last time before the channel may expire or be abandoned, a lease may lapse, or a stamp may leave the history.
     /// No message that is sent from `now` on brings that forward.
     #[inline]
-    pub(super) fn settled_until(&self, topic: &Topic, now: LogTime) -> LogTime {
+    pub fn settled_until(&self, topic: &Topic, now: LogTime) -> LogTime {
         let oldest = self.stamps.first().map_or(now, |stamp| stamp.time);
         let lapses = self.cursors.iter().filter_map(Cursor::lease).map(|lease| lease.lapses_at);
         let ends = lapses.chain(self.abandons_at()).map(|time| time.saturating_sub(1));
@@ -280,7 +280,7 @@ impl Record {
     }
 
     #[inline(always)]
-    pub(super) fn note_activity_of_writer(&mut self, now: LogTime) {
+    fn note_activity_of_writer(&mut self, now: LogTime) {
         self.note_activity(now);
         self.note_write(self.active_at);
     }

@@ -26,6 +26,7 @@ use super::connection::SharedConnection;
 use super::relay::Relay;
 use super::{Lane, Shared};
 use crate::audit::Act;
+use crate::prefetch::{prefetch_line, prefetch_room};
 use crate::state::HoldId;
 
 /// How much one iteration of the engine serves from memory to holds, and again to calls, so that live messages go between.
@@ -291,6 +292,15 @@ impl Clients {
     #[inline]
     pub fn send(&mut self, to: ConnectionId, kind: event::Kind) {
         self.send_with(to, |out| out.push(&Event { kind: Some(kind) }));
+    }
+
+    /// Brings what a delivery to a connection reads and writes into the processor's cache.
+    #[inline(always)]
+    pub fn warm(&self, id: ConnectionId) {
+        if let Some(connection) = self.all.get(&id) {
+            prefetch_line(&connection.shared.backlog);
+            prefetch_room(connection.out.gathered());
+        }
     }
 
     /// Sends the one event that `push` adds.

@@ -7,7 +7,6 @@ use runnel_model::counters::Counters;
 use runnel_model::ids::{ConnectionId, GroupId, SessionId, TopicId};
 use runnel_proto::wire::effects::Group;
 use runnel_proto::{Code, Token};
-use smallvec::SmallVec;
 
 use super::Leader;
 use super::answers::to_answer;
@@ -16,7 +15,8 @@ use super::leading::{Leading, Parts};
 use super::pools::stragglers::Job;
 use super::upkeep::topics::report_topics;
 use crate::context::Context;
-use crate::state::{Amendment, Applied, Observer, Outcome, Prepared, SlotId, State, Streamed, Subject};
+use crate::prefetch::Stage;
+use crate::state::{Amendment, Applied, Observer, Outcome, SlotId, State, Subject};
 
 /// Watches a replica apply its entries. On a follower it does nothing.
 pub struct Watch<'a> {
@@ -29,10 +29,13 @@ impl Observer for Watch<'_> {
         &mut self.cx.local.counters
     }
 
-    fn expect(&mut self, state: &State, commands: &[Prepared], slots: impl Iterator<Item = SlotId>) {
+    #[inline(always)]
+    fn expect(&mut self, state: &State, stage: Stage, session: SessionId, slot: SlotId) {
         if let Some(leader) = &self.leader {
-            leader.parts.holds.warm(&state.table, &SmallVec::<[_; 32]>::from_iter(slots));
-            leader.parts.bindings.warm(commands.iter().map(|command| command.origin().session));
+            leader.parts.holds.warm(stage, &state.table, slot, &self.cx.local.clients);
+            if stage == Stage::First {
+                leader.parts.bindings.warm(session);
+            }
         }
     }
 
@@ -44,9 +47,9 @@ impl Observer for Watch<'_> {
     }
 
     #[inline]
-    fn streamed(&mut self, state: &mut State, send: Streamed) {
+    fn sent(&mut self, state: &mut State, origin: Origin, subject: Subject, message: &[u8], entry: &Bytes) {
         if let Some(leader) = self.leader.as_deref_mut() {
-            leader.at_work(state, &mut self.cx).streamed(send);
+            leader.at_work(state, &mut self.cx).sent(origin, subject, message, entry);
         }
     }
 
@@ -183,26 +186,18 @@ impl Leading<'_> {
         self.reconsider(subject.slot, subject.record);
     }
 
-    /// What [`Leading::call_applied`] comes to for such a send. It seldom needs the record.
-    #[inline]
-    fn streamed(&mut self, send: Streamed) {
-        let Streamed { origin, slot, topic, position, attached, message, entry } = send;
-        self.end_call(origin, Some(Outcome::Sent(position)));
-        self.cx.local.counters.sends += 1;
-        if attached.is(self.parts.holds.count_on(&self.cx.state.table, slot))
-            && !self.parts.pools.has_topic(topic)
-        {
-            self.parts.follows.appended(slot, &self.cx);
-            return self.parts.holds.streamed(send, &mut self.cx);
-        }
-        let record = &self.cx.state.record(slot);
-        self.invite_holders(Subject { slot, record });
-        self.appended(Subject { slot, record }, position.seq, message, entry);
+    /// What [`Leading::call_applied`] comes to for a send behind an unread message.
+    #[inline(always)]
+    fn sent(&mut self, origin: Origin, subject: Subject, message: &[u8], entry: &Bytes) {
+        let Subject { slot, record } = subject;
+        self.end_call(origin, Some(Outcome::Sent(record.position(record.last))));
+        self.invite_holders(subject);
+        self.took_effect(Action::Send(message), subject, entry);
         self.reconsider(slot, record);
     }
 
     /// Stops counting a call as on its way through the log, and gives its caller the `outcome`, if there is one.
-    #[inline]
+    #[inline(always)]
     fn end_call(&mut self, origin: Origin, outcome: Option<Outcome>) {
         let unpaid = self.parts.forecasts.call_applied(origin);
         // A call from before the client's last `Open` is answered when the client asks again.
@@ -254,7 +249,7 @@ impl Leading<'_> {
         }
     }
 
-    #[inline]
+    #[inline(always)]
     fn took_effect(&mut self, action: Action, subject: Subject, entry: &Bytes) {
         let counters = &mut self.cx.local.counters;
         match action {

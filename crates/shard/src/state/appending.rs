@@ -26,7 +26,7 @@ impl Pending {
 }
 
 impl State {
-    #[inline]
+    #[inline(always)]
     pub(super) fn send(
         &mut self,
         caller: Caller,

@@ -3,14 +3,14 @@
 //! A decoded record takes about five times the memory, so the table keeps all others encoded. Which records are decoded
 //! differs between replicas, and must make no difference to what an entry does.
 //!
-//! Each has a [`Stream`] in front of it, with the messages that it lacks. No record leaves this module without them.
+//! A record is *open* for as long as it is known that a send would change nothing about its slot but the record, and that it
+//! need not be settled first. Such a send touches neither the slot nor the name.
 
-use std::borrow::Cow;
-
-use runnel_model::channel::{Record, Stream};
+use runnel_model::channel::Record;
+use runnel_model::ids::LogTime;
 use slab::Slab;
 
-use crate::prefetch::prefetch;
+use crate::prefetch::{prefetch, prefetch_line};
 
 /// The most that one replica keeps, which take about 9 MiB. Further channels stream at the ordinary cost.
 const MAX_RECORDS: usize = 12_288;
@@ -19,8 +19,8 @@ struct Entry<Owner> {
     owner: Owner,
     /// Absent while it is lent.
     record: Option<Box<Record>>,
-    /// The topic's `history` when the stream was opened.
-    history: u64,
+    /// The record is open before this time.
+    closes_at: LogTime,
 }
 
 /// Where a record is among the decoded ones.
@@ -30,121 +30,84 @@ pub struct Place(pub u16);
 /// Each record has an `Owner`, which is its slot in the table.
 pub struct DecodedRecords<Owner> {
     entries: Slab<Entry<Owner>>,
-    /// By place. They lie apart from the entries, so that each fills two lines of the cache exactly.
-    streams: Vec<Stream>,
-    /// False if all streams are known to be closed.
-    may_have_open_streams: bool,
+    /// False if all records are known to be closed.
+    may_have_open: bool,
 }
 
 impl<Owner> Default for DecodedRecords<Owner> {
     fn default() -> Self {
-        DecodedRecords { entries: Slab::new(), streams: Vec::new(), may_have_open_streams: false }
+        DecodedRecords { entries: Slab::new(), may_have_open: false }
     }
 }
 
-impl<Owner: Copy> DecodedRecords<Owner> {
+impl<Owner: Copy + PartialEq> DecodedRecords<Owner> {
     pub fn has_room(&self) -> bool {
         self.entries.len() < MAX_RECORDS
     }
 
     pub fn bytes(&self) -> u64 {
-        (self.entries.len() * (size_of::<Record>() + size_of::<Stream>())) as u64
+        (self.entries.len() * size_of::<Record>()) as u64
     }
 
     pub fn insert(&mut self, owner: Owner, record: Record) -> Place {
         assert!(self.has_room());
-        let at = self.entries.insert(Entry { owner, record: Some(Box::new(record)), history: 0 });
-        self.streams.resize_with(self.streams.len().max(at + 1), Stream::default);
-        Place(at as u16)
+        Place(self.entries.insert(Entry { owner, record: Some(Box::new(record)), closes_at: 0 }) as u16)
     }
 
     pub fn remove(&mut self, place: Place) {
         self.entries.remove(place.0.into());
-        self.stream_mut(place).clear();
         if self.entries.is_empty() {
             *self = DecodedRecords::default();
         }
     }
 
     #[inline]
-    pub fn owner(&self, place: Place) -> Option<Owner> {
-        self.entries.get(place.0.into()).map(|entry| entry.owner)
-    }
-
-    #[inline]
-    fn unfolded(&self, place: Place) -> &Record {
+    pub fn get(&self, place: Place) -> &Record {
         self.entries[place.0.into()].record.as_ref().expect("a record is not read while it is lent")
     }
 
-    #[inline]
-    pub fn is_vacant(&self, place: Place) -> bool {
-        self.unfolded(place).is_vacant()
-    }
-
-    #[inline]
-    pub fn get(&self, place: Place) -> Cow<'_, Record> {
-        let (mut record, stream) = (Cow::Borrowed(self.unfolded(place)), self.stream(place));
-        if !stream.is_empty() {
-            record.to_mut().push_many(stream, self.entries[place.0.into()].history);
-        }
-        record
-    }
-
-    /// As [`DecodedRecords::get`], into a record whose memory is used again.
-    #[inline]
-    pub fn read(&self, place: Place, record: &mut Record) {
-        record.copy_from(self.unfolded(place));
-        record.push_many(self.stream(place), self.entries[place.0.into()].history);
-    }
-
-    /// Folds and closes the stream. It holds nothing while the record is lent.
+    /// It holds nothing while the record is lent.
     #[inline]
     pub fn get_mut(&mut self, place: Place) -> &mut Option<Box<Record>> {
-        let (entry, stream) = (&mut self.entries[place.0.into()], &mut self.streams[usize::from(place.0)]);
-        if let Some(record) = &mut entry.record {
-            record.push_many(stream, entry.history);
-            stream.clear();
-        }
-        &mut entry.record
+        &mut self.entries[place.0.into()].record
     }
 
-    /// Brings a record's stream and its address into the processor's cache.
+    /// Whether the record at a place is this owner's, and is open `now`.
+    #[inline]
+    pub fn is_open(&self, place: Place, owner: Owner, now: LogTime) -> bool {
+        self.entries.get(place.0.into()).is_some_and(|entry| entry.owner == owner && now < entry.closes_at)
+    }
+
+    #[inline]
+    pub fn open(&mut self, place: Place, until: LogTime) {
+        (self.entries[place.0.into()].closes_at, self.may_have_open) = (until.saturating_add(1), true);
+    }
+
+    #[inline]
+    pub fn close(&mut self, place: Place) {
+        self.entries[place.0.into()].closes_at = 0;
+    }
+
+    pub fn close_all(&mut self) {
+        if std::mem::take(&mut self.may_have_open) {
+            self.entries.iter_mut().for_each(|(_, entry)| entry.closes_at = 0);
+        }
+    }
+
+    /// Brings a record's address into the processor's cache.
     #[inline]
     pub fn prefetch_place(&self, place: Place) {
-        self.streams.get(usize::from(place.0)).into_iter().for_each(prefetch);
-        self.entries.get(place.0.into()).into_iter().for_each(prefetch);
+        self.entries.get(place.0.into()).into_iter().for_each(prefetch_line);
     }
 
     #[inline]
     pub fn prefetch_record(&self, place: Place) {
-        prefetch(self.unfolded(place));
+        prefetch(self.get(place));
     }
 
-    #[inline]
-    pub fn stream(&self, place: Place) -> &Stream {
-        &self.streams[usize::from(place.0)]
-    }
-
-    #[inline]
-    pub fn stream_mut(&mut self, place: Place) -> &mut Stream {
-        &mut self.streams[usize::from(place.0)]
-    }
-
-    /// Gives a stream that is to be opened under a topic's `history`.
-    #[inline]
-    pub fn begin_stream(&mut self, place: Place, history: u64) -> &mut Stream {
-        (self.entries[place.0.into()].history, self.may_have_open_streams) = (history, true);
-        self.stream_mut(place)
-    }
-
-    pub fn close_streams(&mut self) {
-        if std::mem::take(&mut self.may_have_open_streams) {
-            self.streams.iter_mut().for_each(Stream::close);
-        }
-    }
-
-    pub fn owners(&self) -> impl Iterator<Item = Owner> {
-        self.entries.iter().map(|(_, entry)| entry.owner)
+    /// The owners of the records that have not been opened since they were last closed.
+    pub fn owners_of_closed(&self) -> impl Iterator<Item = Owner> {
+        self.entries.iter().filter(|(_, entry)| entry.closes_at == 0).map(|(_, entry)| entry.owner)
     }
 }
 
@@ -299,7 +262,7 @@ mod tests {
                 }),
             );
             (2..20).for_each(|time| replica.send(time));
-            let record = replica.state.table.decoded(replica.slot).map(|it| it.into_owned());
+            let record = replica.state.table.decoded(replica.slot).cloned();
             assert_eq!(record.is_some_and(|it| it.cursors[0].attempts == 1), keeps_decoded);
             let life = replica.state.record(replica.slot).life;
             replica.call(20, change(Change::Commit(Position::new(life, 1))));

@@ -28,9 +28,8 @@ use runnel_proto::Position;
 use runnel_proto::wire::{Cluster, ClusterDiff};
 use smallvec::SmallVec;
 
-pub use apply::{Amendment, Applied, Observer, Streamed, Subject};
+pub use apply::{Amendment, Applied, Observer, Subject};
 pub use offspring::Offspring;
-pub use prepared::Prepared;
 pub use recent::Recent;
 use runnel_model::channel::{RUN_LENGTH, Record};
 use runnel_model::codec::Malformed;
@@ -46,6 +45,7 @@ pub use sessions::{OUTCOME_BYTES, Outcome, Recollection, Sessions, Usage, UsageS
 pub use table::{Eviction, HoldId, SlotId, Table};
 
 use handles::Handles;
+use prepared::Prepared;
 use runs::Runs;
 use table::RecordCopy;
 use unsaved::UnsavedParts;
@@ -240,6 +240,7 @@ impl State {
         let mut rest = &slots[..];
         for (entry, count) in self.pending.range_mut(first..).zip(key_counts) {
             let (own, later) = rest.split_at(count);
+            prepared::give_slots(&mut entry.commands, own);
             entry.slots = SmallVec::from_slice(own);
             rest = later;
         }

@@ -40,7 +40,7 @@ impl Offspring {
 impl State {
     /// Call when the summary has reached the split's entry.
     pub(super) fn split(&mut self, Split { child, first_hash, is_repeat }: Split) {
-        self.table.close_streams();
+        self.table.close_records();
         let lower = &mut self.summary;
         assert!(lower.covers(first_hash), "a leader proposes a split only once all earlier ones are applied");
         let mut upper = Summary { first_hash, splits: Vec::new(), ..lower.clone() };

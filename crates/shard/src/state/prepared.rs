@@ -12,9 +12,13 @@ use runnel_model::handles::Handle;
 use runnel_model::message::Stored;
 use runnel_model::storage::EntryHeader;
 
+use super::SlotId;
+use crate::prefetch::prefetch;
+
 /// Few commands take less. It decides only how much room their list starts with.
 const USUAL_COMMAND_BYTES: usize = 96;
-const MAX_FIRST_ROOM: usize = 256;
+const MAX_FIRST_ROOM: usize = 2_048;
+const READ_AHEAD_BYTES: usize = 1_024;
 
 /// One command, which is known to be well formed.
 pub struct Prepared {
@@ -22,6 +26,8 @@ pub struct Prepared {
     /// Where in the entry a send's message lies, or all of any other command.
     bytes: Range<u32>,
     kind: Kind,
+    /// The one that has been pinned for it, if its kind has one.
+    pub slot: SlotId,
 }
 
 /// A slot is pinned for a `Send`, and for a command `OfChannel`.
@@ -71,27 +77,36 @@ pub fn prepare<'a>(
     let (_, mut reader) = command::split_entry(data);
     let room = reader.0.len().div_ceil(USUAL_COMMAND_BYTES).min(MAX_FIRST_ROOM);
     let mut commands = Vec::with_capacity(room);
-    keys.reserve(room);
     let offset = |reader: Reader| (data.len() - reader.0.len()) as u32;
+    let slot = SlotId::default();
     while !reader.is_empty() {
+        // Where a command begins depends on the one before, so the processor would wait for each.
+        reader.0.get(READ_AHEAD_BYTES..READ_AHEAD_BYTES + USUAL_COMMAND_BYTES).into_iter().for_each(prefetch);
         if let Some((origin, handle, message)) = Command::decode_row(&mut reader)? {
             if Stored::decode(message)?.key().is_some() {
                 return Err(Malformed);
             }
             let bytes = offset(reader) - message.len() as u32..offset(reader);
-            commands.push(Prepared { origin, bytes, kind: Kind::Row(handle) });
+            commands.push(Prepared { origin, bytes, kind: Kind::Row(handle), slot });
         } else if let Some((origin, message)) = Command::decode_send(&mut reader) {
             keys.push(Stored::decode(message)?.key().ok_or(Malformed)?);
             let bytes = offset(reader) - message.len() as u32..offset(reader);
-            commands.push(Prepared { origin, bytes, kind: Kind::Send });
+            commands.push(Prepared { origin, bytes, kind: Kind::Send, slot });
         } else {
             let (start, command) = (offset(reader), Command::decode(&mut reader)?);
             let key = command.key()?;
             keys.extend(key);
             let kind = if key.is_some() { Kind::OfChannel } else { Kind::OfShard };
             let origin = if let Command::Call(origin, _) = command { origin } else { Origin::default() };
-            commands.push(Prepared { origin, bytes: start..offset(reader), kind });
+            commands.push(Prepared { origin, bytes: start..offset(reader), kind, slot });
         }
     }
     Ok(commands)
+}
+
+/// `slots` are those of the names that [`prepare`] has given for these commands.
+#[inline]
+pub fn give_slots(commands: &mut [Prepared], slots: &[SlotId]) {
+    let named = commands.iter_mut().filter(|it| matches!(it.kind, Kind::Send | Kind::OfChannel));
+    named.zip(slots).for_each(|(command, &slot)| command.slot = slot);
 }

@@ -1,5 +1,5 @@
 //! Three replicas get the same calls. The plain one has names in its log, and applies every send to an encoded record. The other
-//! two share a log with rows: one of them has no streams either, and the other folds, saves and restarts at random moments.
+//! two share a log with rows: one of them has no open records either, and the other closes them, saves and restarts at random moments.
 
 use std::collections::BTreeMap;
 
@@ -20,7 +20,7 @@ use runnel_proto::wire::{Cluster, Group, Send, Topic};
 use runnel_proto::{Position, Token};
 
 use super::table::Keep;
-use super::{Applied, Observer, Recollection, State, Streamed};
+use super::{Applied, Observer, Recollection, State, Subject};
 
 const TOPIC: TopicId = TopicId(0);
 const GROUP: GroupId = GroupId(1);
@@ -40,7 +40,7 @@ impl Observer for Tally {
 
     fn call_applied(&mut self, _: &mut State, _: Applied) {}
 
-    fn streamed(&mut self, _: &mut State, _: Streamed) {
+    fn sent(&mut self, _: &mut State, _: Origin, _: Subject, _: &[u8], _: &Bytes) {
         self.streamed += 1;
     }
 }
@@ -85,9 +85,7 @@ impl Replica {
             self.state.apply_next(index, &mut self.tally).unwrap();
         }
         for slot in KEYS.map(|key| self.state.table.peek(key)).into_iter().flatten() {
-            if let Some(record) =
-                self.state.table.decoded(slot).filter(|_| !self.has_streams).map(|it| it.into_owned())
-            {
+            if let Some(record) = self.state.table.decoded(slot).filter(|_| !self.has_streams).cloned() {
                 self.state.table.put_as(Keep::Encoded, slot, &record);
                 // It is not the debt that is tested here.
                 self.state.dirty_bytes += 1 << 20;
@@ -279,14 +277,14 @@ proptest! {
 }
 
 #[test]
-fn seven_of_a_streaming_channel_s_eight_sends_need_no_record_with_or_without_a_handle() {
+fn a_streaming_channel_s_sends_take_the_short_way_with_or_without_a_handle() {
     let mut shard = Shard::new(lasting());
     shard.bind(1, Handle(0));
     for channel in [0, 1] {
         (0..8).for_each(|_| shard.send(channel, (2, 0), 10, None));
         shard.buffered.tally.streamed = 0;
         (0..80).for_each(|_| shard.send(channel, (2, 0), 10, None));
-        assert_eq!(shard.buffered.tally.streamed, 70);
+        assert_eq!(shard.buffered.tally.streamed, 80);
     }
     assert_eq!(shard.plain.tally.streamed + shard.unbuffered.tally.streamed, 0);
     shard.assert_same_answers();

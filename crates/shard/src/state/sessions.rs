@@ -3,10 +3,6 @@
 //! Every call says which is the oldest that its client still awaits, so a session holds about as
 //! many outcomes as the client has calls in flight, however long it lives. An outcome is never dropped while it
 //! is awaited. The memory is bounded by the leader instead, which refuses new calls by the [`Usage`] counted here.
-//!
-//! Nearly every outcome is dropped within milliseconds, unread. So it first goes to a *ring* that all sessions share, which is
-//! written in order, and dropping it there is only arithmetic. Those that are still awaited are *filed* in their sessions when the
-//! ring is full, and before a checkpoint. When that happens differs between replicas, and makes no difference to any answer.
 
 use std::collections::VecDeque;
 
@@ -20,18 +16,12 @@ use runnel_model::storage::INDEX_ENTRY_BYTES;
 use runnel_proto::limits::RESERVED_OUTCOMES;
 use runnel_proto::wire::Paused;
 use runnel_proto::{Code, Position, Token};
-use smallvec::SmallVec;
 
-use crate::prefetch::prefetch;
+use crate::prefetch::{Stage, prefetch_after, prefetch_line};
 
 /// About what a checkpoint writes for a session, and for each of its outcomes.
 const SESSION_BYTES: u64 = INDEX_ENTRY_BYTES + 32;
 pub const OUTCOME_BYTES: u64 = 16;
-
-/// The ring is emptied when it has so many outcomes.
-const RING_OUTCOMES: usize = 4_096;
-/// A session files its outcomes when it has so many in the ring, since a lookup goes through them one by one.
-const MAX_UNFILED: u16 = 64;
 
 /// What came of a call. Every replica comes to the same.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -106,15 +96,6 @@ impl Remembered {
     fn distance_below(&self, last: u64) -> u64 {
         (last as u32).wrapping_sub(self.number).into()
     }
-}
-
-/// An outcome in the ring. Its number follows from its place in its session's chain.
-#[derive(Clone, Copy)]
-struct Unfiled {
-    fingerprint: Fingerprint,
-    /// The place of its session's outcome before it.
-    previous: u16,
-    outcome: Outcome,
 }
 
 /// What some sessions take up in memory.
@@ -204,9 +185,9 @@ impl UsageSums {
     }
 }
 
-/// The fields that each call needs come first.
+/// The fields that each call needs fill one line of the processor's cache.
 #[derive(Debug, Default, PartialEq)]
-#[repr(C)]
+#[repr(C, align(64))]
 struct Session {
     /// The highest call that has been applied.
     last: u64,
@@ -215,26 +196,17 @@ struct Session {
     subject: SubjectId,
     /// At least so many of the last outcomes are successes with consecutive numbers, which spares a look at them.
     streak: u32,
-    /// So many of the last outcomes are in the ring. They have consecutive numbers, up to `last`.
-    unfiled: u16,
-    /// The place in the ring of the last of those.
-    newest: u16,
     dirty: bool,
-    /// Whether it is among [`Sessions::in_ring`].
-    is_in_ring: bool,
-    /// The earlier outcomes.
     outcomes: VecDeque<Remembered>,
     client: ClientId,
 }
 
 #[derive(Default)]
 pub struct Sessions {
-    by_id: Map<SessionId, Session>,
+    /// They are boxed, so that a lookup stays within a few kilobytes and can ask for the session ahead.
+    by_id: Map<SessionId, Box<Session>>,
     by_client: Map<ClientId, SessionId>,
     sums: UsageSums,
-    ring: Vec<Unfiled>,
-    /// The sessions that may have outcomes in it.
-    in_ring: Vec<SessionId>,
     dirty: Vec<SessionId>,
     /// What the next checkpoint must write for those.
     dirty_bytes: u64,
@@ -247,7 +219,7 @@ impl Sessions {
             let session = Session::decode(bytes)?;
             sessions.by_client.insert(session.client, *id);
             sessions.sums.add(session.subject, session.usage());
-            sessions.by_id.insert(*id, session);
+            sessions.by_id.insert(*id, Box::new(session));
         }
         Ok(sessions)
     }
@@ -266,7 +238,7 @@ impl Sessions {
         let Some(session) = self.by_id.get(&id).filter(|session| number >= session.oldest_awaited) else {
             return Recollection::GivenUp;
         };
-        match session.find(number, &self.ring) {
+        match session.find(number) {
             Some(call) if call.fingerprint == fingerprint => Recollection::Applied(call.outcome),
             Some(_) => Recollection::OtherCall,
             None => Recollection::NeverApplied,
@@ -283,7 +255,7 @@ impl Sessions {
     #[inline]
     fn has_succeeded(&self, id: SessionId, number: u64) -> bool {
         self.by_id.get(&id).is_some_and(|session| {
-            let is_found = || session.find(number, &self.ring).is_some_and(|call| call.outcome.is_success());
+            let is_found = || session.find(number).is_some_and(|call| call.outcome.is_success());
             let is_in_streak = session.last.wrapping_sub(number) < session.streak.into();
             debug_assert!(!is_in_streak || is_found());
             is_in_streak || is_found()
@@ -332,7 +304,7 @@ impl Sessions {
         self.dirty_bytes += SESSION_BYTES;
         self.sums.add(subject, Usage::SESSION);
         self.by_client.insert(client, id);
-        self.by_id.insert(id, Session { client, subject, dirty: true, ..Session::default() });
+        self.by_id.insert(id, Box::new(Session { client, subject, dirty: true, ..Session::default() }));
         self.dirty.push(id);
     }
 
@@ -347,22 +319,22 @@ impl Sessions {
         }
     }
 
-    /// Brings sessions into the processor's cache, with any filed outcomes that their next calls will drop.
-    /// An entry's calls are of many sessions, and in a loop as short as this their misses overlap.
-    #[inline]
-    pub fn warm<'a>(&self, calls: impl Iterator<Item = &'a Origin>) {
-        for origin in calls {
-            let Some(session) = self.by_id.get(&origin.session) else { continue };
-            session.outcomes.front().into_iter().for_each(prefetch);
+    /// Brings a session into the processor's cache, and then the place of its next outcome.
+    #[inline(always)]
+    pub fn warm(&self, stage: Stage, id: SessionId) {
+        match stage {
+            Stage::First => self.by_id.get(&id).into_iter().for_each(|session| prefetch_line(&**session)),
+            Stage::Second => {}
+            Stage::Third => {
+                let last = self.by_id.get(&id).and_then(|session| session.outcomes.back());
+                last.into_iter().for_each(prefetch_after);
+            }
         }
     }
 
     /// Remembers a call's outcome, and drops those that the call says are no longer awaited.
     #[inline]
     pub fn record(&mut self, origin: Origin, outcome: Outcome) {
-        if self.ring.len() == RING_OUTCOMES {
-            self.file_all();
-        }
         // A leader begins only once all earlier entries are applied, and keeps track from there.
         let session = self.by_id.get_mut(&origin.session).expect("a leader proposes only for open sessions");
         assert!(origin.number > session.last, "a leader proposes no call twice");
@@ -370,17 +342,14 @@ impl Sessions {
         self.dirty_bytes -= session.unsaved_bytes();
         session.drop_before(origin.number.saturating_sub(origin.awaited.into()));
         let is_next = origin.number == session.last + 1;
-        if !is_next || session.unfiled == MAX_UNFILED {
-            session.file(&self.ring);
-        }
-        let previous = std::mem::replace(&mut session.newest, self.ring.len() as u16);
-        self.ring.push(Unfiled { fingerprint: origin.fingerprint, previous, outcome });
-        (session.last, session.unfiled) = (origin.number, session.unfiled + 1);
+        session.outcomes.push_back(Remembered {
+            number: origin.number as u32,
+            fingerprint: origin.fingerprint,
+            outcome,
+        });
+        session.last = origin.number;
         let streak = if is_next { session.streak + 1 } else { 1 };
         session.streak = if outcome.is_success() { streak.min(session.len() as u32) } else { 0 };
-        if !std::mem::replace(&mut session.is_in_ring, true) {
-            self.in_ring.push(origin.session);
-        }
         if session.usage() != usage_before {
             self.sums.replace(session.subject, usage_before, session.usage());
         }
@@ -390,34 +359,15 @@ impl Sessions {
         self.dirty_bytes += session.unsaved_bytes();
     }
 
-    /// Empties the ring.
-    #[inline(never)]
-    fn file_all(&mut self) {
-        for id in self.in_ring.drain(..) {
-            if let Some(session) = self.by_id.get_mut(&id) {
-                session.file(&self.ring);
-                session.is_in_ring = false;
-            }
-        }
-        self.ring.clear();
-    }
-
     /// Every session as a checkpoint stores it.
-    pub fn encode_all(&mut self) -> Vec<(SessionId, Bytes)> {
-        self.file_all();
+    pub fn encode_all(&self) -> Vec<(SessionId, Bytes)> {
         self.by_id.iter().map(|(&id, session)| (id, session.encode())).collect()
     }
 
     /// The sessions that have changed, for a checkpoint. One that was forgotten has no bytes.
     pub fn take_changed(&mut self) -> Vec<(SessionId, Bytes)> {
-        // A shard that has fallen quiet gives the ring's memory back.
-        let has_been_quiet = self.dirty.is_empty();
-        self.file_all();
-        if has_been_quiet {
-            (self.ring, self.in_ring) = Default::default();
-        }
         self.dirty_bytes = 0;
-        let encode = |session: &mut Session| {
+        let encode = |session: &mut Box<Session>| {
             session.dirty = false;
             session.outcomes.shrink_to(session.outcomes.len() * 5 / 4 + 4);
             session.encode()
@@ -430,50 +380,34 @@ impl Session {
     /// How many outcomes it has.
     #[inline]
     fn len(&self) -> usize {
-        self.outcomes.len() + usize::from(self.unfiled)
+        self.outcomes.len()
     }
 
     /// How many of those are of the calls from `number` on.
     fn len_from(&self, number: u64) -> usize {
         let earlier =
             self.outcomes.partition_point(|call| self.last - call.distance_below(self.last) < number);
-        self.outcomes.len() - earlier + usize::from(self.unfiled_from(number))
-    }
-
-    #[inline]
-    fn unfiled_from(&self, number: u64) -> u16 {
-        (self.last + 1).saturating_sub(number).min(self.unfiled.into()) as u16
+        self.outcomes.len() - earlier
     }
 
     #[inline]
     fn drop_before(&mut self, oldest_awaited: u64) {
-        self.oldest_awaited = self.oldest_awaited.max(oldest_awaited);
-        self.unfiled = self.unfiled_from(oldest_awaited);
-        if !self.outcomes.is_empty() {
-            let is_given_up =
-                |call: &mut Remembered| self.last - call.distance_below(self.last) < oldest_awaited;
-            while self.outcomes.pop_front_if(is_given_up).is_some() {}
-            // The budget counts outcomes and not capacity, so a burst's room is given back as soon as its outcomes go.
-            if self.outcomes.capacity() > 4 * self.len().max(RESERVED_OUTCOMES as usize) {
-                self.outcomes.shrink_to(2 * self.len().max(RESERVED_OUTCOMES as usize));
-            }
+        if oldest_awaited <= self.oldest_awaited {
+            return;
         }
-    }
-
-    /// Its outcomes in the ring, the last one first.
-    fn unfiled<'a>(&self, ring: &'a [Unfiled]) -> impl Iterator<Item = Remembered> + use<'a> {
-        let (mut place, last) = (self.newest, self.last as u32);
-        (0..self.unfiled).map(move |distance| {
-            let Unfiled { fingerprint, previous, outcome } = ring[usize::from(place)];
-            place = previous;
-            Remembered { number: last.wrapping_sub(distance.into()), fingerprint, outcome }
-        })
-    }
-
-    fn file(&mut self, ring: &[Unfiled]) {
-        let unfiled = SmallVec::<[_; MAX_UNFILED as usize]>::from_iter(self.unfiled(ring));
-        self.outcomes.extend(unfiled.iter().rev());
-        self.unfiled = 0;
+        self.oldest_awaited = oldest_awaited;
+        // The streak's numbers follow from `last`, which spares a miss in the processor's cache.
+        let kept = match (self.last + 1).saturating_sub(oldest_awaited) {
+            kept if kept <= self.streak.into() => kept as usize,
+            _ => self.len_from(oldest_awaited),
+        };
+        for _ in kept..self.len() {
+            self.outcomes.pop_front();
+        }
+        // The budget counts outcomes and not capacity, so a burst's room is given back as soon as its outcomes go.
+        if self.outcomes.capacity() > 4 * kept.max(RESERVED_OUTCOMES as usize) {
+            self.outcomes.shrink_to(2 * kept.max(RESERVED_OUTCOMES as usize));
+        }
     }
 
     #[inline]
@@ -492,16 +426,12 @@ impl Session {
     /// Few calls take a number and no entry, so a call's place can mostly be guessed.
     #[inline]
     fn guess(&self, number: u64) -> Option<&Remembered> {
-        let from_end = usize::try_from((self.last - u64::from(self.unfiled)).checked_sub(number)?).ok()?;
+        let from_end = usize::try_from(self.last.checked_sub(number)?).ok()?;
         self.outcomes.get(self.outcomes.len().checked_sub(1)?.checked_sub(from_end)?)
     }
 
     /// The call that was applied under a number, unless its outcome has been dropped.
-    fn find(&self, number: u64, ring: &[Unfiled]) -> Option<Remembered> {
-        let distance = self.last.checked_sub(number)?;
-        if distance < self.unfiled.into() {
-            return self.unfiled(ring).nth(distance as usize);
-        }
+    fn find(&self, number: u64) -> Option<Remembered> {
         let number_of = |call: &Remembered| self.last - call.distance_below(self.last);
         if let Some(&call) = self.guess(number).filter(|call| number_of(call) == number) {
             return Some(call);
@@ -510,7 +440,6 @@ impl Session {
     }
 
     fn encode(&self) -> Bytes {
-        assert_eq!(self.unfiled, 0, "its outcomes have been filed");
         let mut out = self.client.to_vec();
         out.number(self.subject.0);
         out.number(self.last);
@@ -598,7 +527,7 @@ mod tests {
         }
 
         #[test]
-        fn sessions_have_exactly_the_outcomes_that_are_awaited_whenever_the_ring_is_emptied(
+        fn sessions_have_exactly_the_outcomes_that_are_awaited(
             seed: u64, most_awaited in prop_oneof![1..12u64, 60..5_000u64], rarity in prop_oneof![2..30u64, Just(1 << 20)],
         ) {
             let mut random = seed;
@@ -608,7 +537,7 @@ mod tests {
             };
             let (mut sessions, mut models) = (Sessions::default(), [(); 3].map(|()| (0, BTreeMap::new())));
             (0..3).for_each(|at| sessions.open(SessionId(at), [at as u8; 16], SubjectId(at % 2)));
-            for _ in 0..RING_OUTCOMES + 500 {
+            for _ in 0..4_596 {
                 let session = SessionId(below(3));
                 let (last, model) = &mut models[session.0 as usize];
                 *last += 1 + u64::from(below(rarity) == 0);

@@ -10,7 +10,7 @@ use std::hint::black_box;
 
 use foldhash::fast::FixedState;
 use hashbrown::HashTable;
-use runnel_model::channel::{Key, Record, Stream};
+use runnel_model::channel::{Key, Record};
 use runnel_model::codec::{Malformed, Put, Reader};
 use runnel_model::config::HEARTBEAT;
 use runnel_model::ids::{LogTime, TopicId};
@@ -19,7 +19,7 @@ use runnel_proto::id;
 use smallvec::SmallVec;
 
 use super::decoded::{DecodedRecords, Place};
-use crate::prefetch::prefetch;
+use crate::prefetch::{Stage, prefetch, prefetch_line};
 
 id! {
     /// A place in the table. It means the same name for as long as it is pinned.
@@ -125,15 +125,6 @@ pub(super) enum Keep {
     /// For as long as it is busy, if there is room.
     Decoded,
     AsItWas,
-}
-
-/// A channel that a command is about to be applied to.
-#[derive(Clone, Copy)]
-pub(super) struct Need {
-    pub slot: SlotId,
-    /// Where its record is likely to be decoded.
-    pub place: Option<Place>,
-    pub is_send: bool,
 }
 
 /// When an unused slot goes.
@@ -247,27 +238,33 @@ impl Table {
         places().for_each(|place| self.decoded.prefetch_record(place));
     }
 
-    /// Brings into the processor's cache what some commands will need of decoded records. A send needs only the stream, if
-    /// that is open `now`.
-    #[inline]
-    pub(super) fn warm_places(&self, needs: &[Need], now: LogTime) {
-        needs.iter().filter_map(|need| need.place).for_each(|place| self.decoded.prefetch_place(place));
-        let mut others = SmallVec::<[SlotId; WARM_AT_ONCE]>::new();
-        for &Need { slot, place, is_send } in needs {
-            match place.filter(|&place| self.is_at(slot, place)) {
-                Some(place) if is_send && self.decoded.stream(place).is_open(now) => continue,
+    /// One stage of bringing a slot's record into the processor's cache. If that is open at the `likely` place, the slot is not needed.
+    #[inline(always)]
+    pub(super) fn warm_record(&self, stage: Stage, id: SlotId, likely: Option<Place>, now: LogTime) {
+        let (slot, open) = (&self.slots[id.0 as usize], || likely.filter(|&it| self.is_open(id, it, now)));
+        match stage {
+            Stage::First => likely.map_or_else(|| prefetch_line(slot), |it| self.decoded.prefetch_place(it)),
+            Stage::Second => match open() {
                 Some(place) => self.decoded.prefetch_record(place),
-                None => {}
+                None => prefetch(&*slot.bytes),
+            },
+            Stage::Third if open().is_none() => {
+                slot.place().into_iter().for_each(|place| self.decoded.prefetch_record(place))
             }
-            others.push(slot);
+            Stage::Third => {}
         }
-        self.warm(&others);
     }
 
-    /// Whether a slot's record is decoded at this place. That takes no look at the slot.
+    /// Brings what [`Table::first_hold`] and [`Table::is_followed`] read into the processor's cache.
+    #[inline(always)]
+    pub fn warm_slot(&self, id: SlotId) {
+        prefetch_line(&self.slots[id.0 as usize]);
+    }
+
+    /// Whether a slot's record is decoded at this place, and [open](super::decoded) `now`. That takes no look at the slot.
     #[inline]
-    pub(super) fn is_at(&self, id: SlotId, place: Place) -> bool {
-        self.decoded.owner(place) == Some(id)
+    pub(super) fn is_open(&self, id: SlotId, place: Place, now: LogTime) -> bool {
+        self.decoded.is_open(place, id, now)
     }
 
     /// Where a slot's record is, if it is kept decoded.
@@ -277,20 +274,21 @@ impl Table {
         self.slots[id.0 as usize].place()
     }
 
+    /// A decoded record, which may be taken out to be lent.
     #[inline]
-    pub(super) fn stream_mut(&mut self, place: Place) -> &mut Stream {
-        self.decoded.stream_mut(place)
+    pub(super) fn decoded_at(&mut self, place: Place) -> &mut Option<Box<Record>> {
+        self.decoded.get_mut(place)
     }
 
-    /// Gives the stream of a slot that [is streaming](Table::is_streaming), to be opened under its topic's `history`.
+    /// Opens the record of a slot that [is streaming](Table::is_streaming), and that is settled `until` then.
     #[inline]
-    pub(super) fn begin_stream(&mut self, id: SlotId, history: u64) -> &mut Stream {
-        self.decoded.begin_stream(self.place(id).expect("it is decoded"), history)
+    pub(super) fn open_record(&mut self, id: SlotId, until: LogTime) {
+        self.decoded.open(self.place(id).expect("it is decoded"), until)
     }
 
-    /// Has the next send of every channel look at its record. Call it before anything but a record itself changes how that settles.
-    pub(super) fn close_streams(&mut self) {
-        self.decoded.close_streams();
+    /// Has the next send of every channel go the long way. Call it before anything but a record itself changes how that settles.
+    pub(super) fn close_records(&mut self) {
+        self.decoded.close_all();
     }
 
     /// As [`Table::warm`], for [`Table::peek`] and [`Table::has_record`] of some names, each in its own table.
@@ -420,7 +418,7 @@ impl Table {
     #[inline]
     pub fn has_record(&self, id: SlotId) -> bool {
         match self.place(id) {
-            Some(place) => !self.decoded.is_vacant(place),
+            Some(place) => !self.decoded.get(place).is_vacant(),
             None => !self.slots[id.0 as usize].encoded().is_empty(),
         }
     }
@@ -430,13 +428,13 @@ impl Table {
     pub fn encoded(&self, id: SlotId) -> Cow<'_, [u8]> {
         let Some(record) = self.decoded(id) else { return self.slots[id.0 as usize].encoded().into() };
         let mut bytes = Vec::new();
-        encode(&record, &mut bytes);
+        encode(record, &mut bytes);
         bytes.into()
     }
 
     /// A slot's record, if it is kept decoded. It has not been settled.
     #[inline]
-    pub(super) fn decoded(&self, id: SlotId) -> Option<Cow<'_, Record>> {
+    pub(super) fn decoded(&self, id: SlotId) -> Option<&Record> {
         self.place(id).map(|place| self.decoded.get(place))
     }
 
@@ -444,7 +442,7 @@ impl Table {
     #[inline]
     pub(super) fn read(&self, id: SlotId, record: &mut Record) -> TopicId {
         match self.place(id) {
-            Some(place) => self.decoded.read(place, record),
+            Some(place) => record.copy_from(self.decoded.get(place)),
             None => record
                 .read(self.slots[id.0 as usize].encoded())
                 .expect("a record is checked when it is loaded"),
@@ -485,9 +483,12 @@ impl Table {
         }
     }
 
+    /// It passes over the open records, which are all unsaved.
     fn encode_if(&mut self, is_due: impl Fn(&Slot) -> bool) {
-        for id in Vec::from_iter(self.decoded.owners().filter(|id| is_due(&self.slots[id.0 as usize]))) {
-            let record = self.decoded(id).expect("it owns a decoded record").into_owned();
+        for id in
+            Vec::from_iter(self.decoded.owners_of_closed().filter(|id| is_due(&self.slots[id.0 as usize])))
+        {
+            let record = self.decoded(id).expect("it owns a decoded record").clone();
             self.replace(id, &record, |out| encode(&record, out));
         }
     }
@@ -503,6 +504,7 @@ impl Table {
                 assert_eq!(Record::decode(&bytes).as_ref(), Ok(record));
                 assert!(bytes.len() <= slot.parts().1.len() + DECODED_GROWTH as usize);
             }
+            self.decoded.close(place);
             if let Some(own) = self.decoded.get_mut(place) {
                 own.copy_from(record);
             }
@@ -608,9 +610,15 @@ impl Table {
         let is_known = |slot: &&Slot| !slot.bytes.is_empty() && slot.flags & LOADING == 0;
         let Some(slot) = self.slots.get(id.0 as usize).filter(is_known) else { return true };
         slot.flags & (HELD | UNREAD | LISTED) != HELD && {
-            let mut record = Record::default();
-            self.read(id, &mut record);
-            record.cursors.is_empty() || record.backlog.since().is_some_and(|since| since <= time)
+            let awaits = |record: &Record| {
+                record.cursors.is_empty() || record.backlog.since().is_some_and(|since| since <= time)
+            };
+            match self.decoded(id) {
+                Some(record) => awaits(record),
+                None => {
+                    awaits(&Record::decode(slot.encoded()).expect("a record is checked when it is loaded"))
+                }
+            }
         }
     }
 
@@ -641,9 +649,9 @@ impl Table {
                     None => slot.encoded(),
                     Some(place) => {
                         self.scratch.clear();
-                        // This closes its stream, since the next message must mark the slot as unsaved.
-                        let record = self.decoded.get_mut(place).as_ref().expect("no call is being applied");
-                        encode(record, &mut self.scratch);
+                        // The next message must mark the slot as unsaved.
+                        self.decoded.close(place);
+                        encode(self.decoded.get(place), &mut self.scratch);
                         &self.scratch
                     }
                 };

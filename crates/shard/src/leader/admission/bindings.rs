@@ -61,7 +61,8 @@ impl Binding {
 }
 
 pub struct Bindings {
-    by_session: Map<SessionId, Binding>,
+    /// They are boxed, so that a lookup stays within a few kilobytes and can ask for the binding ahead.
+    by_session: Map<SessionId, Box<Binding>>,
     by_connection: Map<ConnectionId, SessionId>,
     /// How many `Open`s of each session wait for the log. Such a session may have no binding yet.
     opening: Map<SessionId, u32>,
@@ -96,13 +97,13 @@ impl Bindings {
 
     #[inline]
     pub fn get(&self, session: SessionId) -> Option<&Binding> {
-        self.by_session.get(&session)
+        self.by_session.get(&session).map(Box::as_ref)
     }
 
-    /// Brings the bindings of some sessions into the processor's cache.
+    /// Brings a session's binding into the processor's cache.
     #[inline]
-    pub fn warm(&self, sessions: impl Iterator<Item = SessionId>) {
-        sessions.filter_map(|session| self.get(session)).for_each(prefetch);
+    pub fn warm(&self, session: SessionId) {
+        self.get(session).into_iter().for_each(prefetch);
     }
 
     /// Whether a call's answer is still awaited where the call came from.
@@ -205,7 +206,7 @@ impl Bindings {
     /// Whether a session has yet to open the shard at this leader, which began less than `patience` ago.
     pub fn is_awaited(&self, session: SessionId, patience: Duration, now: Instant) -> bool {
         let has_come = |binding: &Binding| binding.connection.is_some() || binding.generation != 0;
-        now < self.since + patience && !self.by_session.get(&session).is_some_and(has_come)
+        now < self.since + patience && !self.get(session).is_some_and(has_come)
     }
 
     pub fn is_bound(&self, session: SessionId) -> bool {
@@ -306,7 +307,7 @@ impl Bindings {
         self.by_session.retain(|session, _| cx.state.summary.has_session(*session));
 
         for session in sessions.iter().copied().map(SessionId) {
-            let away = || Binding { seen_at: self.since, ..Binding::default() };
+            let away = || Box::new(Binding { seen_at: self.since, ..Binding::default() });
             let binding = self.by_session.entry(session).or_insert_with(away);
             if binding.connection.is_some() || binding.forgetting {
                 continue;

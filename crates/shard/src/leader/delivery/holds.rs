@@ -21,13 +21,14 @@ use slab::Slab;
 
 use super::abandonment::Reminders;
 use super::{Damaged, Fetch, Fetched, Next, Reader, fetch, take_read};
-use crate::context::Turn;
+use crate::context::{Clients, Turn};
 use crate::leader::context::LeaderContext;
 use crate::leader::context::query::Wanted;
 use crate::leader::context::reply_to::ReplyTo;
 use crate::leader::context::timer_queue::Timer;
 use crate::leader::pools::loans::Loans;
-use crate::state::{HoldId, SlotId, Streamed, Subject, Table};
+use crate::prefetch::{Stage, prefetch};
+use crate::state::{HoldId, SlotId, Subject, Table};
 use crate::timer::Due;
 
 /// The most that a hold gets in one turn, so that a long backlog shares its connection.
@@ -115,11 +116,15 @@ impl Holds {
         &mut self.all[id.0 as usize - 1]
     }
 
-    /// Brings the holds on these channels into the processor's cache, as the table does its slots.
-    #[inline]
-    pub fn warm(&self, table: &Table, slots: &[SlotId]) {
-        let holds = slots.iter().filter_map(|&slot| Holds::first(table, slot)).map(|id| &self[id]);
-        std::hint::black_box(holds.fold(0, |sum, hold| sum ^ hold.connection.0 ^ u64::from(hold.place)));
+    /// One stage of bringing a channel's first hold into the processor's cache, and then the end of its connection's output.
+    #[inline(always)]
+    pub fn warm(&self, stage: Stage, table: &Table, slot: SlotId, clients: &Clients) {
+        let first = || Holds::first(table, slot).map(|id| &self[id]).into_iter();
+        match stage {
+            Stage::First => table.warm_slot(slot),
+            Stage::Second => first().for_each(prefetch),
+            Stage::Third => first().for_each(|hold| clients.warm(hold.connection)),
+        }
     }
 
     /// Whether a hold still waits for this read.
@@ -181,10 +186,6 @@ impl Holds {
     }
 
     #[inline]
-    pub fn count_on(&self, table: &Table, slot: SlotId) -> usize {
-        self.on(table, slot).count()
-    }
-
     pub fn find(&self, table: &Table, slot: SlotId, group: GroupId) -> Option<HoldId> {
         self.on(table, slot).find(|&id| self[id].group == group)
     }
@@ -413,28 +414,6 @@ impl Holds {
         while let Some(id) = next {
             next = self.after(id);
             self.offer(id, record, seq, message, entry, cx);
-        }
-    }
-
-    /// The same for a message that all of the channel's groups may have. A hold that has had the one before needs no record.
-    #[inline]
-    pub fn streamed(
-        &mut self,
-        Streamed { slot, position, message, entry, .. }: Streamed,
-        cx: &mut LeaderContext,
-    ) {
-        let mut next = Holds::first(&cx.state.table, slot);
-        while let Some(id) = next {
-            next = self.after(id);
-            let Hold { wait, credit, delivered, .. } = self[id];
-            if credit > 0
-                && delivered == Position::new(position.life, position.seq - 1)
-                && self.is_live(id, cx)
-            {
-                self.push_live(id, position, message, entry, cx);
-            } else if matches!(wait, Wait::Until(_)) || wait == Wait::Nothing && credit > 0 {
-                self.offer(id, &cx.state.record(slot), position.seq, message, entry, cx);
-            }
         }
     }
 

@@ -114,12 +114,6 @@ impl Pools {
         self.all.is_empty()
     }
 
-    /// Whether any pool is for some of a topic's channels.
-    #[inline]
-    pub fn has_topic(&self, topic: TopicId) -> bool {
-        self.all.iter().any(|pool| pool.scope.topic == topic)
-    }
-
     fn with_members(&self) -> impl Iterator<Item = &Pool> {
         self.all.iter().filter(|pool| !pool.is_idle())
     }

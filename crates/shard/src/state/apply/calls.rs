@@ -64,7 +64,7 @@ impl State {
     ) {
         let topic = self.table.key(slot).topic;
         if let (Action::Send(message), Some(place)) = (action, self.table.place(slot))
-            && self.send_to_stream(
+            && self.send_to_open_record(
                 caller,
                 (message, entry.locate(message).into()),
                 (slot, place, topic),
@@ -91,8 +91,8 @@ impl State {
         debug_assert!(Stored::decode(message).is_ok_and(|it| it.matches(self.table.key(slot))));
         self.row_slots.push(slot);
         let added = Added::nameless(entry.locate(message), name_bytes.into());
-        if let Some(place) = place.filter(|&place| self.table.is_at(slot, place))
-            && self.send_to_stream(caller, (message, added), (slot, place, topic), entry, observer)
+        if let Some(place) = place
+            && self.send_to_open_record(caller, (message, added), (slot, place, topic), entry, observer)
         {
             return;
         }
@@ -219,7 +219,7 @@ impl State {
             self.put_as(form, slot, record, before);
             // Appends come from writers that make no sends.
             if !matches!(action, Action::Append(_)) {
-                self.open_stream(slot, topic, record);
+                self.open_record(slot, topic, record);
             }
         } else if let Some(original) = &original {
             assert_eq!(record, original, "the table's own record may have been lent to the call");

@@ -45,7 +45,7 @@ impl State {
     /// Numbers lives, tokens and sessions from `term` on, and ends every session and lease. A client whose session went on
     /// would count on outcomes and holds that may have been lost.
     pub fn begin_generation(&mut self, term: u64) {
-        self.table.close_streams();
+        self.table.close_records();
         let summary = &mut self.summary;
         // A restored shard whose clocks were ahead may have numbered itself above this term.
         let is_ahead = summary.tokens_at_salvage > term.max(GENERATION);

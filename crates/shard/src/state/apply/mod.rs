@@ -13,13 +13,16 @@ use runnel_model::command::{self, Action, Command, Membership};
 use runnel_model::counters::Counters;
 use runnel_model::ids::{LogTime, TopicId};
 use runnel_model::stats::Entry;
-use smallvec::SmallVec;
 
 use super::prepared::Kind;
-use super::table::{Keep, Need, WARM_AT_ONCE};
+use super::table::Keep;
 use super::{Pending, Prepared, SlotId, State};
+use crate::prefetch::Stage;
 pub(super) use calls::Caller;
-pub use observer::{Amendment, Applied, Observer, Streamed, Subject};
+pub use observer::{Amendment, Applied, Observer, Subject};
+
+/// So many commands are applied while one [`Stage`] of fetching for a later one is under way.
+const STAGE_COMMANDS: usize = 5;
 
 const CHECKED: &str = "an entry is checked when it is prepared";
 const MISROUTED: &str = "`apply_commands` gives each function only its own group of commands";
@@ -90,13 +93,14 @@ impl State {
         use Command::*;
         let (time, _) = command::split_entry(&entry.data);
         self.advance_time(time);
-        let (mut slots, mut spare, mut caller) = (entry.slots.iter(), Record::default(), Caller::default());
-        for (at, command) in entry.commands.iter().enumerate() {
-            if at % WARM_AT_ONCE == 0 {
-                self.warm(&entry.commands[at..], slots.as_slice(), observer);
-            }
-            let command = command.command(&entry.data);
-            let mut next_slot = || *slots.next().expect(CHECKED);
+        let (mut spare, mut caller) = (Record::default(), Caller::default());
+        for at in 0..entry.commands.len() + 3 * STAGE_COMMANDS {
+            let behind = |stages: usize| entry.commands.get(at.wrapping_sub(stages * STAGE_COMMANDS));
+            self.warm(Stage::First, behind(0), observer);
+            self.warm(Stage::Second, behind(1), observer);
+            self.warm(Stage::Third, behind(2), observer);
+            let Some(prepared) = behind(3) else { continue };
+            let (command, slot) = (prepared.command(&entry.data), prepared.slot);
             match command {
                 Open(..) | Forget(..) | EnterGeneration | VoidEarlierOffsets => {
                     self.apply_to_sessions(command)
@@ -115,13 +119,11 @@ impl State {
                 | Gap { .. }
                 | TimesOfDay(..) => self.apply_to_clock(command, time, observer),
                 Recall(..) | Acquit(..) | Redate(..) | Touch(..) | Renew(..) | Restamp(..) | Archive(..)
-                | Discount(..) => self.apply_to_channel(command, next_slot(), observer),
-                Abandon(..) | Blame(..) | DeathInFormat7(..) => {
-                    self.apply_death(command, next_slot(), observer)
-                }
+                | Discount(..) => self.apply_to_channel(command, slot, observer),
+                Abandon(..) | Blame(..) | DeathInFormat7(..) => self.apply_death(command, slot, observer),
                 Bind(handle, _) => {
                     self.summary.has_nameless = true;
-                    self.handles.bind(handle, next_slot(), &mut self.table);
+                    self.handles.bind(handle, slot, &mut self.table);
                 }
                 Unbind(part) => self.handles.unbind(part, &mut self.table),
                 Row(origin, handle, message) => {
@@ -134,7 +136,7 @@ impl State {
                     self.apply_shard_call(origin, action, entry, observer)
                 }
                 Call(origin, action) => {
-                    let (slot, caller) = (next_slot(), Caller { origin, ..std::mem::take(&mut caller) });
+                    let caller = Caller { origin, ..std::mem::take(&mut caller) };
                     self.apply_channel_call(caller, action, (slot, &mut spare), entry, observer);
                 }
             }
@@ -164,30 +166,21 @@ impl State {
         self.latest = self.summary.time;
     }
 
-    /// Brings what the first few of some commands will need into the processor's cache.
-    #[inline]
-    fn warm(&self, commands: &[Prepared], slots: &[SlotId], observer: &mut impl Observer) {
-        let commands = &commands[..commands.len().min(WARM_AT_ONCE)];
-        self.table.warm(
-            &slots[..commands.iter().filter(|it| matches!(it.kind(), Kind::Send | Kind::OfChannel)).count()],
-        );
-        self.sessions.warm(commands.iter().map(Prepared::origin));
-        let (mut named, mut needs) = (slots.iter(), SmallVec::<[Need; WARM_AT_ONCE]>::new());
-        for command in commands {
-            needs.extend(match command.kind() {
-                Kind::OfShard => None,
-                Kind::Row(handle) => {
-                    self.handles.get(handle).map(|it| Need { slot: it.slot, place: it.place, is_send: true })
-                }
-                kind => named.next().map(|&slot| Need {
-                    slot,
-                    place: self.table.place(slot),
-                    is_send: kind == Kind::Send,
-                }),
-            });
-        }
-        self.table.warm_places(&needs, self.summary.time);
-        observer.expect(self, commands, needs.iter().map(|need| need.slot));
+    /// One stage of bringing what a command will need into the processor's cache.
+    #[inline(always)]
+    fn warm(&self, stage: Stage, command: Option<&Prepared>, observer: &mut impl Observer) {
+        let Some(command) = command else { return };
+        let (slot, place) = match command.kind() {
+            Kind::OfShard => return,
+            Kind::Row(handle) => match self.handles.get(handle) {
+                Some(bound) => (bound.slot, bound.place),
+                None => return,
+            },
+            Kind::Send | Kind::OfChannel => (command.slot, None),
+        };
+        self.table.warm_record(stage, slot, place, self.summary.time);
+        self.sessions.warm(stage, command.origin().session);
+        observer.expect(self, stage, command.origin().session, slot);
     }
 
     /// A settled record's topic, and what the stats have of it.

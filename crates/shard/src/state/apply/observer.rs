@@ -1,13 +1,14 @@
 //! What a leader is told while an entry is applied.
 
 use bytes::Bytes;
-use runnel_model::channel::{Attached, Record};
+use runnel_model::channel::Record;
 use runnel_model::command::{Action, Origin};
 use runnel_model::counters::Counters;
 use runnel_model::ids::{GroupId, SessionId, TopicId};
-use runnel_proto::{Position, Token};
+use runnel_proto::Token;
 
-use crate::state::{Outcome, Prepared, SlotId, State};
+use crate::prefetch::Stage;
+use crate::state::{Outcome, SlotId, State};
 
 /// A call that has just been applied.
 pub struct Applied<'a> {
@@ -52,19 +53,6 @@ impl<'a> Applied<'a> {
     }
 }
 
-/// A send that its channel's stream has just taken. The channel had unread messages before it.
-#[derive(Clone, Copy)]
-pub struct Streamed<'a> {
-    pub origin: Origin,
-    pub slot: SlotId,
-    pub topic: TopicId,
-    pub position: Position,
-    pub attached: Attached,
-    pub message: &'a [u8],
-    /// The entry that `message` borrows from.
-    pub entry: &'a Bytes,
-}
-
 /// A channel as a call has left it.
 #[derive(Clone, Copy)]
 pub struct Subject<'a> {
@@ -96,12 +84,14 @@ pub enum Amendment {
 /// Watches entries being applied, as a leader does. It may pin slots, and changes nothing else.
 pub trait Observer {
     fn counters(&mut self) -> &mut Counters;
-    /// These commands come next, on these slots.
-    fn expect(&mut self, _: &State, _: &[Prepared], _: impl Iterator<Item = SlotId>) {}
+    /// A call of this session to this slot comes soon.
+    #[inline(always)]
+    fn expect(&mut self, _: &State, _: Stage, _: SessionId, _: SlotId) {}
     /// The table may not have the call's record meanwhile, so take that from [`Applied::subject`].
     fn call_applied(&mut self, state: &mut State, applied: Applied);
-    /// Takes the place of [`Observer::call_applied`] for such a send.
-    fn streamed(&mut self, _: &mut State, _: Streamed) {}
+    /// Takes the place of [`Observer::call_applied`] for some sends, each of which has added a message behind an unread one.
+    #[inline(always)]
+    fn sent(&mut self, _: &mut State, _: Origin, _: Subject, _message: &[u8], _entry: &Bytes) {}
     fn channel_amended(&mut self, _: &mut State, _: Subject, _: Amendment) {}
     /// All of a topic's stamps have been split for the `history` that began with this era.
     fn stamps_split(&mut self, _: &mut State, _: TopicId, _era: u32) {}

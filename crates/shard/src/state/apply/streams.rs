@@ -1,57 +1,54 @@
-//! The short way of a send: into its channel's [`Stream`](runnel_model::channel::Stream), without a look at the record.
+//! The short way of a send: into its channel's [open](crate::state::decoded) record, without a look at the slot or the name.
 //!
-//! It refuses nothing. Whatever it is not sure of goes the long way, through [`State::send`].
+//! The rules are those of [`State::send`]. It spares only the settling before them, and the bookkeeping after.
 
 use runnel_model::channel::{Added, Record};
 use runnel_model::ids::TopicId;
-use runnel_model::storage::Placed;
 
-use super::{Caller, Observer, Streamed};
+use super::{Caller, Observer, Subject};
 use crate::state::decoded::Place;
-use crate::state::{Outcome, Pending, SlotId, State};
+use crate::state::{Pending, SlotId, State};
 
 impl State {
     /// Says whether the send has been applied. If not, nothing has changed.
     #[inline(always)]
-    pub(super) fn send_to_stream(
+    pub(super) fn send_to_open_record(
         &mut self,
-        Caller { origin, on_behalf_of, .. }: Caller,
+        caller: Caller,
         (message, added): (&[u8], Added),
         (slot, place, topic): (SlotId, Place, TopicId),
         entry: &Pending,
         observer: &mut impl Observer,
     ) -> bool {
-        let (time, stream) = (self.summary.time, self.table.stream_mut(place));
-        let Some(eras) = self.summary.eras_mut(topic) else { return false };
-        if self.latest != time || eras.stats.admit(eras.topic(), false, true, time).is_err() {
+        if !self.table.is_open(slot, place, self.summary.time) || !self.sessions.may_follow(caller.origin) {
             return false;
         }
-        if !self.sessions.may_follow(origin) {
+        let Some(mut record) = self.table.decoded_at(place).take_if(|it| !it.has_many_writers()) else {
             return false;
+        };
+        let result = self.send(caller, topic, &mut record, added);
+        if let Ok(outcome) = result {
+            let eras = self.summary.eras_mut(topic).expect("the send has been accepted");
+            eras.stats.add_unread_bytes(added.size.into());
+            self.sessions.record(caller.origin, outcome);
+            self.table.forbid_reading(Some(slot));
+            observer.sent(self, caller.origin, Subject { slot, record: &record }, message, &entry.data);
+            self.table.forbid_reading(None);
         }
-        let writer = on_behalf_of.unwrap_or_else(|| self.sessions.subject(origin.session));
-        let Some(position) = stream.push(writer, time, added) else { return false };
-        self.sessions.record(origin, Outcome::Sent(position));
-        eras.stats.add_unread_bytes(added.size.into());
-        let (address, length) = (added.location.address, added.location.length);
-        self.placed.push(Placed { topic, position, address, length, time });
-        let attached = stream.attached();
-        observer.streamed(
-            self,
-            Streamed { origin, slot, topic, position, attached, message, entry: &entry.data },
-        );
-        true
+        *self.table.decoded_at(place) = Some(record);
+        result.is_ok()
     }
 
-    /// Lets the next sends take the short way, if they would change nothing about the slot but `record`, which it has just been given.
+    /// Lets the next sends take the short way, if they would change nothing about the slot but `record`, which it has just been
+    /// given, and nothing in the topic's stats but the unread bytes.
     #[inline]
-    pub(super) fn open_stream(&mut self, slot: SlotId, topic: TopicId, record: &Record) {
+    pub(super) fn open_record(&mut self, slot: SlotId, topic: TopicId, record: &Record) {
         if self.table.is_streaming(slot)
+            && record.has_plain_backlog()
             && self.summary.is_settled(topic, record)
             && let Some(eras) = self.summary.eras(topic)
         {
-            let stream = self.table.begin_stream(slot, eras.topic().history);
-            stream.open(record, eras, self.summary.time, self.summary.generation());
+            self.table.open_record(slot, record.settled_until(eras.topic(), self.summary.time));
         }
     }
 }

@@ -15,7 +15,7 @@ use crate::state::State;
 impl State {
     /// Sessions, and the generations that they are numbered in.
     pub(super) fn apply_to_sessions(&mut self, command: Command) {
-        self.table.close_streams();
+        self.table.close_records();
         match command {
             Command::Open(client, _) if self.sessions.of_client(&client).is_some() => {}
             Command::Open(client, subject) => {
@@ -39,7 +39,7 @@ impl State {
 
     /// The cluster's description, topics' settings, and the ends of passes over their channels.
     pub(super) fn apply_to_topics(&mut self, command: Command, observer: &mut impl Observer) {
-        self.table.close_streams();
+        self.table.close_records();
         match command {
             Command::Topics(bytes) => {
                 let removed = self.replace_topics(Cluster::decode(bytes).expect("a leader encoded it"));
@@ -99,7 +99,7 @@ impl State {
 
     /// What is known of the clocks. `time` is the entry's own.
     pub(super) fn apply_to_clock(&mut self, command: Command, time: LogTime, observer: &mut impl Observer) {
-        self.table.close_streams();
+        self.table.close_records();
         match command {
             Command::Doubt(millis) => {
                 self.latest = self.latest.max(time.saturating_add(millis));
