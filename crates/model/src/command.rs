@@ -312,6 +312,16 @@ fn decode_end_of_loan<'a>(tag: u8, reader: &mut Reader<'a>) -> Result<Command<'a
 }
 
 impl Origin {
+    /// Appends all but `previous`.
+    #[inline(always)]
+    fn encode(&self, tag: u8, out: &mut Vec<u8>) {
+        out.push(tag);
+        out.number(self.session.0);
+        out.number(self.number);
+        out.number(self.awaited);
+        out.extend_from_slice(&self.fingerprint.0);
+    }
+
     /// Takes what follows a call's `first` tag, and gives the tag of its action with it.
     #[inline(always)]
     fn decode(first: u8, reader: &mut Reader) -> Result<(u8, Origin), Malformed> {
@@ -344,11 +354,7 @@ impl<'a> Command<'a> {
                     out.number(origin.previous);
                 }
             }
-            out.push(tag);
-            out.number(origin.session.0);
-            out.number(origin.number);
-            out.number(origin.awaited);
-            out.extend_from_slice(&origin.fingerprint.0);
+            origin.encode(tag, out);
         };
         match *self {
             Command::Open(client, subject) => {
@@ -527,13 +533,7 @@ impl<'a> Command<'a> {
                 begin(tag::SEND, origin);
                 out.string(message);
             }
-            Command::Row(origin, handle, message) => {
-                begin(tag::ROW, Origin { previous: 0, ..origin });
-                assert!(origin.previous < origin.number, "a call follows only an earlier one");
-                out.number(if origin.previous == 0 { 0 } else { origin.number - origin.previous });
-                handle.encode(out);
-                out.string(message);
-            }
+            Command::Row(origin, handle, message) => Command::encode_row(out, (origin, handle, message)),
             Command::Bind(handle, key) => {
                 out.push(tag::BIND);
                 encode_binding(out, handle, key);
@@ -566,6 +566,16 @@ impl<'a> Command<'a> {
                 }
             }
         }
+    }
+
+    /// Appends a [`Command::Row`].
+    #[inline(always)]
+    pub fn encode_row(out: &mut Vec<u8>, (origin, handle, message): RowFields) {
+        assert!(origin.previous < origin.number, "a call follows only an earlier one");
+        origin.encode(tag::ROW, out);
+        out.number(if origin.previous == 0 { 0 } else { origin.number - origin.previous });
+        handle.encode(out);
+        out.string(message);
     }
 
     /// Takes the next command if it is a send, and gives its origin and its message.

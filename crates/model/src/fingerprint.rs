@@ -4,7 +4,8 @@
 //! calls from the same point. The shard therefore stores a hash of each call beside its outcome, and gives that
 //! outcome only to a call with the same hash.
 
-use runnel_proto::wire::{Call, call};
+use runnel_proto::frame::PlainSend;
+use runnel_proto::wire::{Call, Header, call};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::codec::Put;
@@ -25,22 +26,9 @@ impl Fingerprint {
     /// The same, with a buffer to gather the call's fields in.
     #[inline]
     pub fn using(fields: &mut Vec<u8>, call: &Call) -> Fingerprint {
-        fields.clear();
-        fields.extend_from_slice(&call.salt.to_le_bytes());
-        fields.string(&call.topic);
-        fields.string(&call.channel);
-        fields.string(&call.group);
-        fields.number(call.token);
+        put_envelope(fields, call.salt, [&call.topic, &call.channel, &call.group], call.token);
         let hash = match &call.kind {
-            // A send's body is hashed where it lies. No encoded kind begins with the 0 that marks a send.
-            Some(call::Kind::Send(send)) => {
-                fields.push(0);
-                for header in &send.headers {
-                    fields.string(header.name.as_bytes());
-                    fields.string(&header.value);
-                }
-                xxh3_64_with_seed(fields, xxh3_64(&send.body))
-            }
+            Some(call::Kind::Send(send)) => hash_send(fields, &send.headers, &send.body),
             Some(kind) => {
                 fields.reserve(kind.encoded_len());
                 kind.encode(fields);
@@ -50,6 +38,34 @@ impl Fingerprint {
         };
         Fingerprint((hash as u32).to_le_bytes())
     }
+
+    /// The same for a send that has not been made into a [`Call`].
+    #[inline(always)]
+    pub fn of_plain(fields: &mut Vec<u8>, send: &PlainSend) -> Fingerprint {
+        put_envelope(fields, send.salt, [send.topic, send.channel, &[]], 0);
+        Fingerprint((hash_send(fields, &[], send.body) as u32).to_le_bytes())
+    }
+}
+
+#[inline(always)]
+fn put_envelope(fields: &mut Vec<u8>, salt: u32, [topic, channel, group]: [&[u8]; 3], token: u64) {
+    fields.clear();
+    fields.extend_from_slice(&salt.to_le_bytes());
+    fields.string(topic);
+    fields.string(channel);
+    fields.string(group);
+    fields.number(token);
+}
+
+/// A send's body is hashed where it lies. No encoded kind begins with the 0 that marks a send.
+#[inline(always)]
+fn hash_send(fields: &mut Vec<u8>, headers: &[Header], body: &[u8]) -> u64 {
+    fields.push(0);
+    for header in headers {
+        fields.string(header.name.as_bytes());
+        fields.string(&header.value);
+    }
+    xxh3_64_with_seed(fields, xxh3_64(body))
 }
 
 #[cfg(test)]
@@ -57,7 +73,7 @@ mod tests {
     use std::collections::BTreeSet;
 
     use runnel_proto::Position;
-    use runnel_proto::wire::{Append, Empty, Header, Send};
+    use runnel_proto::wire::{Append, Empty, Send};
 
     use super::*;
 

@@ -80,7 +80,7 @@ pub struct Stored<'a> {
 impl<'a> Stored<'a> {
     /// Appends the encoding of a message.
     pub fn encode(out: &mut Vec<u8>, topic: TopicId, channel: &[u8], time: LogTime, send: &wire::Send) {
-        Stored::encode_with(out, topic, |out| out.string(channel), time, |out| put_content(out, send));
+        Stored::encode_with(out, topic, |out| out.string(channel), time, |out| put_content(out, &send.headers, &send.body));
     }
 
     /// Appends the encoding of a nameless message. Only disk format 9 and later may have one.
@@ -91,11 +91,23 @@ impl<'a> Stored<'a> {
         time: LogTime,
         send: &wire::Send,
     ) {
+        Stored::encode_nameless_parts(out, topic, hash, time, (&send.headers, &send.body));
+    }
+
+    /// The same for a message of which there are only the headers and the body.
+    #[inline(always)]
+    pub fn encode_nameless_parts(
+        out: &mut Vec<u8>,
+        topic: TopicId,
+        hash: NameHash,
+        time: LogTime,
+        (headers, body): (&[wire::Header], &[u8]),
+    ) {
         let channel = |out: &mut Vec<u8>| {
             out.push(0);
             out.extend_from_slice(&hash.0.to_le_bytes());
         };
-        Stored::encode_with(out, topic, channel, time, |out| put_content(out, send));
+        Stored::encode_with(out, topic, channel, time, |out| put_content(out, headers, body));
     }
 
     /// Appends a tombstone. The missing message's time is not known, so `time` is only an upper bound.
@@ -153,7 +165,7 @@ impl<'a> Stored<'a> {
         self.content.is_empty()
     }
 
-    #[inline]
+    #[inline(always)]
     fn encode_with(
         out: &mut Vec<u8>,
         topic: TopicId,
@@ -215,14 +227,14 @@ impl<'a> Stored<'a> {
     }
 }
 
-#[inline]
-fn put_content(out: &mut Vec<u8>, send: &wire::Send) {
-    out.number(send.headers.len() as u64);
-    for header in &send.headers {
+#[inline(always)]
+fn put_content(out: &mut Vec<u8>, headers: &[wire::Header], body: &[u8]) {
+    out.number(headers.len() as u64);
+    for header in headers {
         out.string(header.name.as_bytes());
         out.string(&header.value);
     }
-    out.extend_from_slice(&send.body);
+    out.extend_from_slice(body);
 }
 
 #[cfg(test)]

@@ -9,7 +9,7 @@ use bytes::{Buf, BufMut, Bytes, BytesMut};
 use prost::Message;
 use prost::encoding::encode_varint;
 
-pub use crate::frequent_calls::PlainCall;
+pub use crate::frequent_calls::{PlainCall, PlainSend};
 pub use crate::frequent_events::PlainDelivery;
 pub use crate::frequent_in_clients::PlainEvent;
 use crate::limits::MAX_FRAME_BYTES;

@@ -21,6 +21,19 @@ pub struct PlainCall<'a> {
     previous: u64,
 }
 
+/// A [`PlainCall`] that is a send, and has no field that a send does not need.
+#[derive(Clone, Copy, Debug)]
+#[allow(missing_docs, reason = "they are the fields of `Call` and `Send`")]
+pub struct PlainSend<'a> {
+    pub number: u64,
+    pub awaited: u32,
+    pub topic: &'a [u8],
+    pub channel: &'a [u8],
+    pub salt: u32,
+    pub previous: u64,
+    pub body: &'a [u8],
+}
+
 #[derive(Clone, Copy, Debug)]
 enum Kind<'a> {
     Send(&'a [u8]),
@@ -58,6 +71,14 @@ impl<'a> PlainCall<'a> {
     #[inline]
     pub fn channel(&self) -> (&'a [u8], &'a [u8]) {
         (self.topic, self.channel)
+    }
+
+    /// Its fields, if it is such a send.
+    #[inline(always)]
+    pub fn send(&self) -> Option<PlainSend<'a>> {
+        let PlainCall { shard: _, number, awaited, topic, channel, group, token, kind, salt, previous } = *self;
+        let (Kind::Send(body), [], 0) = (kind, group, token) else { return None };
+        Some(PlainSend { number, awaited, topic, channel, salt, previous, body })
     }
 
     /// The call shares `owner`, which must be what it was decoded from.

@@ -50,13 +50,12 @@ pub(super) struct Requests {
 
 struct Item {
     from: ConnectionId,
-    shard: ShardId,
     bytes: Range<usize>,
 }
 
 impl Requests {
     #[inline]
-    pub fn push(&mut self, from: ConnectionId, shard: ShardId, request: &[u8]) {
+    pub fn push(&mut self, from: ConnectionId, request: &[u8]) {
         assert!(self.encoded.is_empty(), "mail takes no more once it has been opened");
         let start = self.gathered.len();
         if start == 0 {
@@ -64,7 +63,7 @@ impl Requests {
             self.items.reserve(USUAL_REQUESTS);
         }
         self.gathered.extend_from_slice(request);
-        self.items.push_back(Item { from, shard, bytes: start..self.gathered.len() });
+        self.items.push_back(Item { from, bytes: start..self.gathered.len() });
     }
 
     /// The bytes of all of them.
@@ -75,14 +74,10 @@ impl Requests {
         self.encoded.clone()
     }
 
-    /// Who has made each, and for which shard, from the oldest on.
-    pub fn callers(&self) -> impl Iterator<Item = (ConnectionId, ShardId)> {
-        self.items.iter().map(|item| (item.from, item.shard))
-    }
-
-    /// Where each lies in [`Requests::open`], from the oldest on.
-    pub fn places(&self) -> impl Iterator<Item = Range<usize>> {
-        self.items.iter().map(|item| item.bytes.clone())
+    /// What [`Requests::pop`] would give.
+    #[inline]
+    pub fn peek(&self) -> Option<(ConnectionId, Range<usize>)> {
+        self.items.front().map(|item| (item.from, item.bytes.clone()))
     }
 
     /// Takes out the oldest, and says where it lies in [`Requests::open`].

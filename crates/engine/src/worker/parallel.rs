@@ -29,17 +29,21 @@ use runnel_model::storage::{Done, Mark};
 use runnel_model::time::Instant;
 use runnel_proto::frame::PlainCall;
 use runnel_proto::wire::Request;
-use runnel_proto::{Code, Error, NodeId};
+use runnel_proto::{Code, Error, NodeId, ShardId};
 use runnel_shard::context::NodeView;
+use runnel_shard::leader::CALLS_AT_ONCE;
+use runnel_shard::prefetch::prefetch;
 use runnel_shard::state::Table;
+use smallvec::SmallVec;
 
 use super::disk::Addressee;
 use super::mail::{Mail, peek_shard};
 use super::{Assignment, Shards, Stepped, Worker, shard_of_message, shard_of_request};
 use crate::driver::Driver;
 
-/// The sessions of so many requests are fetched from memory together.
-const EXPECTED_AT_ONCE: usize = 32;
+/// A batch of calls ends at this size, so that a pause need not wait long for it.
+const BYTES_AT_ONCE: usize = 64 << 10;
+const READ_AHEAD_BYTES: usize = 2_048;
 /// A worker completes a step after so many have been cut short, or frequent pauses could keep its input piling up. A tick
 /// and its peers' heartbeats ask for a few pauses in quick succession, and none of those should wait for a whole step.
 const MAX_STEPS_CUT_SHORT: u32 = 8;
@@ -116,7 +120,7 @@ impl Worker {
         match peek_shard(item) {
             Some(shard) if self.hear_from(id, self.parallel.now) => {
                 let worker = self.parallel.briefing.assignment.worker_of(shard);
-                self.parallel.mail_for(worker).requests.push(id, shard, item);
+                self.parallel.mail_for(worker).requests.push(id, item);
             }
             _ => self.route_rare_request(id, item, view),
         }
@@ -127,7 +131,7 @@ impl Worker {
         let Some(request) = self.parse_request(id, Bytes::copy_from_slice(item), view, now) else { return };
         if let Some(shard) = shard_of_request(&request).filter(|_| self.hear_from(id, now)) {
             let worker = self.parallel.briefing.assignment.worker_of(shard);
-            self.parallel.mail_for(worker).requests.push(id, shard, item);
+            self.parallel.mail_for(worker).requests.push(id, item);
         } else if let Some(request) = self.handle_request(id, request, view, now) {
             self.parallel.for_node.push(NodeInput::Request(id, request));
         }
@@ -349,29 +353,45 @@ impl Worker {
     ) {
         while let Some(mail) = self.parallel.inbox.front_mut() {
             let encoded = mail.requests.open();
-            for (id, shard) in mail.requests.callers().take(EXPECTED_AT_ONCE) {
-                if let Some(leader) = self.shards.get(shard).and_then(|replica| replica.leader()) {
-                    leader.expect_call(id);
-                }
+            let (mut calls, mut bytes) = (SmallVec::<[_; CALLS_AT_ONCE]>::new(), 0);
+            while calls.len() < CALLS_AT_ONCE
+                && bytes < BYTES_AT_ONCE
+                && let Some((id, place)) = mail.requests.peek()
+                && let Some(call) = PlainCall::decode(&encoded[place.clone()])
+            {
+                // Another core has written them.
+                encoded.get(place.start + READ_AHEAD_BYTES..place.end + READ_AHEAD_BYTES).into_iter().for_each(prefetch);
+                mail.requests.pop();
+                calls.push((id, call));
+                bytes += place.len();
             }
-            if view.config.needs_tokens {
-                let calls = mail.requests.places().take(EXPECTED_AT_ONCE);
-                expect_channels(calls.filter_map(|at| PlainCall::decode(&encoded[at])), &self.shards, view);
-            }
-            for _ in 0..EXPECTED_AT_ONCE {
-                let mail = &mut self.parallel.inbox[0];
-                let Some((id, place)) = mail.requests.pop() else {
-                    assert!(
-                        mail.from_peers.is_empty() && mail.results.is_empty(),
-                        "the mail has been opened"
-                    );
-                    self.parallel.inbox.pop_front();
-                    break;
-                };
+            if !calls.is_empty() {
+                self.open_plain_calls(&calls, &encoded, view, now);
+            } else if let Some((id, place)) = mail.requests.pop() {
                 self.open_request(id, &encoded[place], &encoded, view, now);
-                if must_stop() {
-                    return;
-                }
+            } else {
+                assert!(mail.from_peers.is_empty() && mail.results.is_empty(), "the mail has been opened");
+                self.parallel.inbox.pop_front();
+                continue;
+            }
+            if must_stop() {
+                return;
+            }
+        }
+    }
+
+    /// Gives each shard its calls together. They have been decoded from `owner`.
+    fn open_plain_calls(&mut self, calls: &[(ConnectionId, PlainCall)], owner: &Bytes, view: &NodeView, now: Instant) {
+        if view.config.needs_tokens {
+            expect_channels(calls.iter().map(|(_, call)| *call), &self.shards, view);
+        }
+        let mut done = SmallVec::<[ShardId; 8]>::new();
+        for (at, (_, call)) in calls.iter().enumerate() {
+            let shard = call.shard();
+            if !done.contains(&shard) {
+                done.push(shard);
+                let own = calls[at..].iter().filter(move |(_, call)| call.shard() == shard);
+                self.with_leader(shard, view, now, |mut leading| leading.plain_calls(own, owner));
             }
         }
     }
@@ -388,10 +408,7 @@ impl Worker {
         if self.local.clients.all.get(&id).is_none_or(|connection| connection.closing) {
             return;
         }
-        if let Some(plain) = PlainCall::decode(item) {
-            let call = plain.to_wire(owner);
-            self.with_leader(plain.shard(), view, now, |mut leading| leading.call(id, &call));
-        } else if let Some(request) = self.parse_request(id, owner.slice_ref(item), view, now) {
+        if let Some(request) = self.parse_request(id, owner.slice_ref(item), view, now) {
             self.pass_to_shard(id, request, view, now);
         }
     }
@@ -411,7 +428,6 @@ fn expect_channels<'a>(calls: impl Iterator<Item = PlainCall<'a>>, shards: &Shar
 mod tests {
     use runnel_cluster::peer::{Heartbeat, RaftMessage};
     use runnel_model::config::Config;
-    use runnel_proto::ShardId;
     use runnel_proto::wire::{Cluster, Event, event};
     use runnel_shard::context::Connection;
 

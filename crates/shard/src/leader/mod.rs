@@ -28,7 +28,6 @@ mod watch;
 use std::collections::BTreeMap;
 
 use runnel_cluster::peer::TopicsInForce;
-use runnel_model::ids::ConnectionId;
 use runnel_model::ids::TopicId;
 use runnel_model::stats::Full;
 use runnel_model::summary::Summary;
@@ -36,7 +35,6 @@ use runnel_model::time::Instant;
 use runnel_proto::ShardId;
 
 use crate::context::{Context, ReadContext};
-use crate::prefetch::prefetch;
 use crate::state::State;
 use context::LeaderContext;
 use context::proposals::Proposals;
@@ -46,6 +44,7 @@ use context::term::Term;
 use context::timer_queue::{Timer, TimerQueue};
 use leading::Parts;
 
+pub use admission::rows::CALLS_AT_ONCE;
 pub use context::VotersRoom;
 pub use context::rate_limit::{Allowance, last_allowance, shard_allowance};
 pub use leading::Leading;
@@ -100,14 +99,6 @@ impl Leader {
                 timers,
                 voters,
             },
-        }
-    }
-
-    /// Brings what a call on this connection will need into the processor's cache.
-    #[inline]
-    pub fn expect_call(&self, connection: ConnectionId) {
-        if let Some((_, binding)) = self.parts.bindings.of(connection) {
-            prefetch(binding);
         }
     }
 

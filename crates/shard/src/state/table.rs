@@ -418,7 +418,7 @@ impl Table {
     #[inline]
     pub fn has_record(&self, id: SlotId) -> bool {
         match self.place(id) {
-            Some(place) => !self.decoded.get(place).is_vacant(),
+            Some(place) => self.decoded.is_open(place, id, 0) || !self.decoded.get(place).is_vacant(),
             None => !self.slots[id.0 as usize].encoded().is_empty(),
         }
     }

@@ -19,6 +19,7 @@ use smallvec::SmallVec;
 
 use crate::leader::context::LeaderContext;
 use crate::leader::context::timer_queue::Timer;
+use crate::prefetch::prefetch;
 use crate::timer::Due;
 
 /// One part is unbound in each period. Two sends in the same period, or in consecutive ones, count as a stream.
@@ -27,7 +28,8 @@ const PERIOD: Duration = Duration::from_millis(250);
 const SIGHTINGS: usize = 1_024;
 
 /// A bound name. It is kept beside the others, since a leader compares one for each send.
-struct Name(SmallVec<[u8; 64]>);
+#[repr(align(64))]
+struct Name(SmallVec<[u8; 56]>);
 
 #[derive(Clone, Copy, Default)]
 struct Sighting {
@@ -61,8 +63,21 @@ impl Binder {
 
     #[inline]
     pub fn handle_of(&self, key: Key, hash: NameHash) -> Option<Handle> {
-        let handle = *self.by_hash.get(&(key.topic, hash.0))?;
-        (self.names[usize::from(handle.0)].0[..] == *key.name).then_some(handle)
+        self.guess(key.topic, hash).filter(|&handle| self.stands_for(handle, key.name))
+    }
+
+    /// The only handle that a name with this hash can have in a topic. It has the processor fetch that handle's name.
+    #[inline(always)]
+    pub fn guess(&self, topic: TopicId, hash: NameHash) -> Option<Handle> {
+        let handle = *self.by_hash.get(&(topic, hash.0))?;
+        prefetch(&self.names[usize::from(handle.0)]);
+        Some(handle)
+    }
+
+    /// Whether a [guess](Binder::guess) was right. No part may have been unbound since.
+    #[inline(always)]
+    pub fn stands_for(&self, handle: Handle, name: &[u8]) -> bool {
+        self.names[usize::from(handle.0)].0[..] == *name
     }
 
     /// Call when a send has been logged under its channel's name.

@@ -11,7 +11,6 @@ use runnel_model::command::Command;
 use runnel_model::ids::{ConnectionId, Map, SessionId, SubjectId};
 use runnel_model::time::Instant;
 use runnel_proto::Error;
-use runnel_proto::wire::Call;
 
 use super::budget::{Budget, too_many_outcomes};
 use crate::context::{Clients, NodeView};
@@ -106,6 +105,12 @@ impl Bindings {
         self.get(session).into_iter().for_each(prefetch);
     }
 
+    /// The same for the session that a connection speaks for.
+    #[inline]
+    pub fn warm_connection(&self, connection: ConnectionId) {
+        self.of(connection).into_iter().for_each(|(_, binding)| prefetch(binding));
+    }
+
     /// Whether a call's answer is still awaited where the call came from.
     pub fn awaits(&self, call: ReplyTo) -> bool {
         self.get(call.session).is_some_and(|binding| binding.generation == call.generation)
@@ -122,24 +127,24 @@ impl Bindings {
 
     /// Takes a call for the log, and counts its outcome against its subject's budget until it is applied. A call that takes
     /// the place of outcomes that its own session no longer needs is always admitted, so no session is ever stuck.
-    #[inline]
+    #[inline(always)]
     pub fn propose_call(
         &mut self,
         session: SessionId,
-        call: &Call,
+        (number, awaited): (u64, u32),
         cx: &mut LeaderContext,
     ) -> Result<(), Error> {
         let (binding, sessions) =
             (self.by_session.get_mut(&session).expect("it is bound"), &cx.state.sessions);
-        let oldest_awaited = call.number.saturating_sub(call.awaited.into());
+        let oldest_awaited = number.saturating_sub(awaited.into());
         if !self.budget.admits_outcome(sessions.sums(), binding.subject)
             && binding.unapplied >= sessions.room_in(session, oldest_awaited)
         {
             cx.local.counters.shed += 1;
             return Err(too_many_outcomes());
         }
-        assert!(call.number > binding.proposed, "a retry is never logged");
-        binding.proposed = call.number;
+        assert!(number > binding.proposed, "a retry is never logged");
+        binding.proposed = number;
         binding.unapplied += 1;
         self.budget.proposed.add(binding.subject, Usage::OUTCOME);
         Ok(())

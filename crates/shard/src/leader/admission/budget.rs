@@ -21,6 +21,8 @@ use crate::state::{Usage, UsageSums};
 
 /// A subject's share is what the other subjects have left, divided by this.
 const SHARE_DIVISOR: u64 = 4;
+/// While all subjects together use no more than the budget divided by this, none can have reached its share.
+const AMPLE_DIVISOR: u64 = 2 * SHARE_DIVISOR + 2;
 /// Room for about 250 sessions.
 const LEAST_AFTER_SPLITS: u64 = 128 << 10;
 /// A subject with no more than this is admitted also when the shard is short of room.
@@ -58,8 +60,15 @@ impl Budget {
     /// Whether a subject may have one more outcome, beyond those that its sessions have reserved.
     #[inline]
     pub fn admits_outcome(&self, applied: &UsageSums, subject: SubjectId) -> bool {
+        let all = applied.total() + self.proposed.total() + Usage::OUTCOME;
+        let is_ample = all.bytes() <= self.bytes / AMPLE_DIVISOR;
+        debug_assert!(!is_ample || self.has_share_for_outcome(applied, subject, all));
+        is_ample || self.has_share_for_outcome(applied, subject, all)
+    }
+
+    fn has_share_for_outcome(&self, applied: &UsageSums, subject: SubjectId, all: Usage) -> bool {
         let (used, share) = self.standing(applied, subject);
-        let (wanted, all) = (used + Usage::OUTCOME, applied.total() + self.proposed.total() + Usage::OUTCOME);
+        let wanted = used + Usage::OUTCOME;
         let is_modest = subject == SubjectId::NO_TOKEN || wanted.outcomes <= MODEST.outcomes;
         wanted.bytes() <= share
             && wanted.outcome_bytes() <= share / 2

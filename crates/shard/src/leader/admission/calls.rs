@@ -95,8 +95,15 @@ impl Leading<'_> {
         {
             self.parts.pools.answered(connection, loan.member);
         }
-        if let Err(error) = result.or_else(|error| self.defer_doubtful_refusal(reply_to, call, error)) {
-            self.cx.refuse(connection, call.number, error);
+        if let Err(error) = result {
+            self.refuse_call(reply_to, call, error);
+        }
+    }
+
+    #[cold]
+    pub(super) fn refuse_call(&mut self, reply_to: ReplyTo, call: &Call, error: Error) {
+        if let Err(error) = self.defer_doubtful_refusal(reply_to, call, error) {
+            self.cx.refuse(reply_to.connection, call.number, error);
         }
     }
 
@@ -121,7 +128,7 @@ impl Leading<'_> {
     }
 
     #[inline]
-    fn must_defer_calls(&mut self) -> bool {
+    pub(super) fn must_defer_calls(&mut self) -> bool {
         !self.cx.knows_time() || self.cx.rate_limit.makes_calls_wait()
     }
 
@@ -486,7 +493,7 @@ impl Leading<'_> {
             None => take_share(reply_to.connection, call, action, &mut self.cx)?,
             Some(_) => Leave { unpaid, ..Leave::default() },
         };
-        self.parts.bindings.propose_call(reply_to.session, call, &mut self.cx)?;
+        self.parts.bindings.propose_call(reply_to.session, (call.number, call.awaited), &mut self.cx)?;
         if let Action::Change(key, .., Change::Delete { .. }) = action {
             self.parts.forecasts.note_delete(reply_to, key);
         }

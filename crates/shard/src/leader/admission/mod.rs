@@ -13,5 +13,6 @@ pub(super) mod forecasts;
 pub(super) mod intake;
 pub(super) mod latecomers;
 pub(super) mod rights;
+pub(super) mod rows;
 pub(super) mod stored_commits;
 pub(super) mod target;

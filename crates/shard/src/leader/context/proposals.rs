@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use bytes::Bytes;
-use runnel_model::command::{Action, Change, Command, TIME_BYTES};
+use runnel_model::command::{Action, Change, Command, RowFields, TIME_BYTES};
 use runnel_model::ids::LogTime;
 use runnel_model::storage::MAX_ENTRY_BYTES;
 use runnel_model::summary::Summary;
@@ -16,6 +16,7 @@ use runnel_model::time::Instant;
 use super::query::Query;
 use crate::context::{Load, NodeView};
 use crate::leader::admission::intake::Leave;
+use crate::prefetch::prefetch_room;
 use crate::state::State;
 
 /// A batch takes no more commands past this size. With the largest command it is still a legal entry.
@@ -99,13 +100,19 @@ impl Proposals {
         }
     }
 
+    #[cold]
+    fn begin_batch(&mut self, due: Instant) {
+        self.open.iter_mut().for_each(|full| full.due = Instant::ZERO);
+        let mut data = std::mem::take(&mut self.spare);
+        data.reserve(USUAL_BYTES);
+        data.resize(TIME_BYTES, 0);
+        self.open.push_back(Batch { data, due, doubt: 0, leap: 0, doubted_from: 0, queries: Vec::new() });
+    }
+
+    #[inline]
     fn open(&mut self, due: Instant) -> &mut Batch {
         if self.open.back().is_none_or(|batch| batch.data.len() >= FULL_BYTES) {
-            self.open.iter_mut().for_each(|full| full.due = Instant::ZERO);
-            let mut data = std::mem::take(&mut self.spare);
-            data.reserve(USUAL_BYTES);
-            data.resize(TIME_BYTES, 0);
-            self.open.push_back(Batch { data, due, doubt: 0, leap: 0, doubted_from: 0, queries: Vec::new() });
+            self.begin_batch(due);
         }
         let batch = self.open.back_mut().expect("there is one now");
         batch.due = batch.due.min(due);
@@ -116,6 +123,16 @@ impl Proposals {
     #[inline]
     pub fn push(&mut self, command: Command, due: Instant) {
         self.push_together([command], due);
+    }
+
+    /// The same for a row.
+    #[inline(always)]
+    pub fn push_row(&mut self, row: RowFields, due: Instant) {
+        let data = &mut self.open(due).data;
+        let before = data.len();
+        Command::encode_row(data, row);
+        prefetch_room(data);
+        self.bytes += (data.len() - before) as u64;
     }
 
     /// Adds commands that must be in one entry.

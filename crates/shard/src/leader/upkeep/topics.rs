@@ -107,7 +107,7 @@ impl Topics {
     }
 
     #[inline]
-    fn lacks_topics(&self, cx: &LeaderContext) -> bool {
+    pub fn lacks_topics(&self, cx: &LeaderContext) -> bool {
         cx.shard != ShardId::CONTROL && self.logged_topics_version(cx) < cx.view.cluster.topics_version
     }
 
