@@ -6,6 +6,7 @@
 //! - [`leader`]: calls, holds, deliveries and pools.
 //! - [`shard`]: state, consensus and leader together, with elections, members and transfers.
 
+mod arena;
 pub mod audit;
 pub mod consensus;
 pub mod context;

@@ -15,7 +15,7 @@ use super::leading::{Leading, Parts};
 use super::pools::stragglers::Job;
 use super::upkeep::topics::report_topics;
 use crate::context::Context;
-use crate::prefetch::Stage;
+use crate::prefetch::{Stage, prefetch};
 use crate::state::{Amendment, Applied, Observer, Outcome, SlotId, State, Subject};
 
 /// Watches a replica apply its entries. On a follower it does nothing.
@@ -30,11 +30,13 @@ impl Observer for Watch<'_> {
     }
 
     #[inline(always)]
-    fn expect(&mut self, state: &State, stage: Stage, session: SessionId, slot: SlotId) {
+    fn expect(&mut self, state: &State, stage: Stage, (session, slot): (SessionId, SlotId), bytes: &[u8]) {
         if let Some(leader) = &self.leader {
             leader.parts.holds.warm(stage, &state.table, slot, &self.cx.local.clients);
-            if stage == Stage::First {
-                leader.parts.bindings.warm(session);
+            match stage {
+                Stage::First => prefetch(bytes),
+                Stage::Second => leader.parts.bindings.warm(session),
+                Stage::Third => {}
             }
         }
     }

@@ -8,9 +8,9 @@
 
 use runnel_model::channel::Record;
 use runnel_model::ids::LogTime;
-use slab::Slab;
 
-use crate::prefetch::{prefetch, prefetch_line};
+use crate::arena::Arena;
+use crate::prefetch::prefetch;
 
 /// The most that one replica keeps, which take about 9 MiB. Further channels stream at the ordinary cost.
 const MAX_RECORDS: usize = 12_288;
@@ -29,14 +29,14 @@ pub struct Place(pub u16);
 
 /// Each record has an `Owner`, which is its slot in the table.
 pub struct DecodedRecords<Owner> {
-    entries: Slab<Entry<Owner>>,
+    entries: Arena<Entry<Owner>>,
     /// False if all records are known to be closed.
     may_have_open: bool,
 }
 
 impl<Owner> Default for DecodedRecords<Owner> {
     fn default() -> Self {
-        DecodedRecords { entries: Slab::new(), may_have_open: false }
+        DecodedRecords { entries: Arena::default(), may_have_open: false }
     }
 }
 
@@ -56,7 +56,7 @@ impl<Owner: Copy + PartialEq> DecodedRecords<Owner> {
 
     pub fn remove(&mut self, place: Place) {
         self.entries.remove(place.0.into());
-        if self.entries.is_empty() {
+        if self.entries.len() == 0 {
             *self = DecodedRecords::default();
         }
     }
@@ -90,14 +90,14 @@ impl<Owner: Copy + PartialEq> DecodedRecords<Owner> {
 
     pub fn close_all(&mut self) {
         if std::mem::take(&mut self.may_have_open) {
-            self.entries.iter_mut().for_each(|(_, entry)| entry.closes_at = 0);
+            self.entries.iter_mut().for_each(|entry| entry.closes_at = 0);
         }
     }
 
     /// Brings a record's address into the processor's cache.
     #[inline]
     pub fn prefetch_place(&self, place: Place) {
-        self.entries.get(place.0.into()).into_iter().for_each(prefetch_line);
+        self.entries.prefetch(place.0.into());
     }
 
     #[inline]

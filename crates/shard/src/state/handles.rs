@@ -10,6 +10,7 @@ use runnel_model::ids::TopicId;
 
 use super::decoded::Place;
 use super::{SlotId, State, Table};
+use crate::prefetch::prefetch;
 
 /// The most that a checkpoint writes for a handle, beside its name.
 const BINDING_BYTES: u64 = 9;
@@ -36,6 +37,11 @@ impl Handles {
     #[inline]
     pub fn get(&self, handle: Handle) -> Option<Bound> {
         *self.all.get(usize::from(handle.0))?
+    }
+
+    #[inline(always)]
+    pub fn prefetch(&self, handle: Handle) {
+        self.all.get(usize::from(handle.0)).into_iter().for_each(prefetch);
     }
 
     pub fn note_place(&mut self, handle: Handle, table: &Table) {

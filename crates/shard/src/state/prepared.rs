@@ -44,12 +44,18 @@ impl Prepared {
     /// `entry` is the data that it was prepared from.
     #[inline(always)]
     pub fn command<'a>(&self, entry: &'a [u8]) -> Command<'a> {
-        let bytes = &entry[self.bytes.start as usize..self.bytes.end as usize];
+        let bytes = self.bytes(entry);
         match self.kind {
             Kind::Send => Command::Call(self.origin, Action::Send(bytes)),
             Kind::Row(handle) => Command::Row(self.origin, handle, bytes),
             _ => Command::decode(&mut Reader(bytes)).expect("it has been decoded before"),
         }
+    }
+
+    /// A send's message, or all of any other command.
+    #[inline(always)]
+    pub fn bytes<'a>(&self, entry: &'a [u8]) -> &'a [u8] {
+        &entry[self.bytes.start as usize..self.bytes.end as usize]
     }
 
     #[inline]

@@ -17,17 +17,17 @@ use runnel_proto::frame::PlainDelivery;
 use runnel_proto::limits::{MAX_WINDOW, window_cost};
 use runnel_proto::wire::{Credit, Delivery, Finished, answer, event};
 use runnel_proto::{Code, Position, Token, wire};
-use slab::Slab;
 
 use super::abandonment::Reminders;
 use super::{Damaged, Fetch, Fetched, Next, Reader, fetch, take_read};
+use crate::arena::Arena;
 use crate::context::{Clients, Turn};
 use crate::leader::context::LeaderContext;
 use crate::leader::context::query::Wanted;
 use crate::leader::context::reply_to::ReplyTo;
 use crate::leader::context::timer_queue::Timer;
 use crate::leader::pools::loans::Loans;
-use crate::prefetch::{Stage, prefetch};
+use crate::prefetch::Stage;
 use crate::state::{HoldId, SlotId, Subject, Table};
 use crate::timer::Due;
 
@@ -78,7 +78,7 @@ pub struct Hold {
 
 #[derive(Default)]
 pub struct Holds {
-    all: Slab<Hold>,
+    all: Arena<Hold>,
     by_connection: Map<ConnectionId, Vec<HoldId>>,
     /// The one structure for all of the shard's deadlines. It has only holds with something to deliver.
     due: BTreeSet<(LogTime, HoldId)>,
@@ -119,11 +119,11 @@ impl Holds {
     /// One stage of bringing a channel's first hold into the processor's cache, and then the end of its connection's output.
     #[inline(always)]
     pub fn warm(&self, stage: Stage, table: &Table, slot: SlotId, clients: &Clients) {
-        let first = || Holds::first(table, slot).map(|id| &self[id]).into_iter();
+        let first = || Holds::first(table, slot).into_iter();
         match stage {
             Stage::First => table.warm_slot(slot),
-            Stage::Second => first().for_each(prefetch),
-            Stage::Third => first().for_each(|hold| clients.warm(hold.connection)),
+            Stage::Second => first().for_each(|id| self.all.prefetch(id.0 as usize - 1)),
+            Stage::Third => first().for_each(|id| clients.warm(self[id].connection)),
         }
     }
 
@@ -257,7 +257,7 @@ impl Holds {
         for (connection, list) in by_connection {
             cx.local.clients.count_holds(connection, -(list.len() as isize));
         }
-        for (_, hold) in &all {
+        for (_, hold) in all.iter() {
             cx.state.table.set_first_hold(hold.slot, NONE);
             cx.state.table.unpin(hold.slot);
         }

@@ -17,7 +17,7 @@ use runnel_model::stats::Entry;
 use super::prepared::Kind;
 use super::table::Keep;
 use super::{Pending, Prepared, SlotId, State};
-use crate::prefetch::Stage;
+use crate::prefetch::{Stage, prefetch, prefetch_line};
 pub(super) use calls::Caller;
 pub use observer::{Amendment, Applied, Observer, Subject};
 
@@ -94,12 +94,16 @@ impl State {
         let (time, _) = command::split_entry(&entry.data);
         self.advance_time(time);
         let (mut spare, mut caller) = (Record::default(), Caller::default());
-        for at in 0..entry.commands.len() + 3 * STAGE_COMMANDS {
+        for at in 0..entry.commands.len() + 4 * STAGE_COMMANDS {
             let behind = |stages: usize| entry.commands.get(at.wrapping_sub(stages * STAGE_COMMANDS));
-            self.warm(Stage::First, behind(0), observer);
-            self.warm(Stage::Second, behind(1), observer);
-            self.warm(Stage::Third, behind(2), observer);
-            let Some(prepared) = behind(3) else { continue };
+            entry.commands.get(at + 2 * STAGE_COMMANDS).into_iter().for_each(prefetch_line);
+            if let Some(Kind::Row(handle)) = behind(0).map(Prepared::kind) {
+                self.handles.prefetch(handle);
+            }
+            self.warm(Stage::First, behind(1), entry, observer);
+            self.warm(Stage::Second, behind(2), entry, observer);
+            self.warm(Stage::Third, behind(3), entry, observer);
+            let Some(prepared) = behind(4) else { continue };
             let (command, slot) = (prepared.command(&entry.data), prepared.slot);
             match command {
                 Open(..) | Forget(..) | EnterGeneration | VoidEarlierOffsets => {
@@ -168,7 +172,7 @@ impl State {
 
     /// One stage of bringing what a command will need into the processor's cache.
     #[inline(always)]
-    fn warm(&self, stage: Stage, command: Option<&Prepared>, observer: &mut impl Observer) {
+    fn warm(&self, stage: Stage, command: Option<&Prepared>, entry: &Pending, observer: &mut impl Observer) {
         let Some(command) = command else { return };
         let (slot, place) = match command.kind() {
             Kind::OfShard => return,
@@ -180,7 +184,10 @@ impl State {
         };
         self.table.warm_record(stage, slot, place, self.summary.time);
         self.sessions.warm(stage, command.origin().session);
-        observer.expect(self, stage, command.origin().session, slot);
+        observer.expect(self, stage, (command.origin().session, slot), command.bytes(&entry.data));
+        if stage == Stage::Second && place.is_none() {
+            prefetch(command.bytes(&entry.data));
+        }
     }
 
     /// A settled record's topic, and what the stats have of it.

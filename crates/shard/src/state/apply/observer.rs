@@ -84,9 +84,9 @@ pub enum Amendment {
 /// Watches entries being applied, as a leader does. It may pin slots, and changes nothing else.
 pub trait Observer {
     fn counters(&mut self) -> &mut Counters;
-    /// A call of this session to this slot comes soon.
+    /// A call of this session to this slot comes soon. The bytes are its message, or all of it.
     #[inline(always)]
-    fn expect(&mut self, _: &State, _: Stage, _: SessionId, _: SlotId) {}
+    fn expect(&mut self, _: &State, _: Stage, _: (SessionId, SlotId), _bytes: &[u8]) {}
     /// The table may not have the call's record meanwhile, so take that from [`Applied::subject`].
     fn call_applied(&mut self, state: &mut State, applied: Applied);
     /// Takes the place of [`Observer::call_applied`] for some sends, each of which has added a message behind an unread one.
