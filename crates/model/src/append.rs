@@ -10,7 +10,8 @@
 //! that it [ends or answers a turn](Append::steers_turn).
 //!
 //! Each message is whole, with its own checksum and its channel's name, so nothing that reads, moves or
-//! transfers messages knows that they came together.
+//! transfers messages knows that they came together. In [a row](crate::command::Command::AppendRow) the channel is empty, and the
+//! messages are nameless.
 
 use prost::Message as _;
 use runnel_proto::Position;
@@ -20,7 +21,7 @@ use runnel_proto::wire::{self, Appended};
 use crate::channel::{Key, Producer, Terms, decode_form, encode_form, is_accepted};
 use crate::codec::{Malformed, Put, Reader};
 use crate::ids::{GroupId, LogTime, TopicId};
-use crate::message::Stored;
+use crate::message::{NameHash, Stored};
 
 /// A message without headers seldom takes more beside its body and its name.
 const USUAL_ENVELOPE_BYTES: usize = 32;
@@ -73,8 +74,19 @@ pub struct Append<'a> {
 impl<'a> Append<'a> {
     /// Appends the encoding of a call that the leader took at `time`. Only `expected_unread` and `effects` use `group`.
     pub fn encode(out: &mut Vec<u8>, key: Key, group: GroupId, time: LogTime, append: &wire::Append) {
+        Append::encode_as(out, (key, None), group, time, append);
+    }
+
+    /// The same, but with a `hash` it has the name nowhere. The append must then [fit a row](Append::fits_row).
+    pub fn encode_as(
+        out: &mut Vec<u8>,
+        (key, hash): (Key, Option<NameHash>),
+        group: GroupId,
+        time: LogTime,
+        append: &wire::Append,
+    ) {
         out.number(key.topic.0);
-        out.string(key.name);
+        out.string(if hash.is_some() { &[] } else { key.name });
         out.push(append.mode() as u8);
         encode_form(append.form.as_ref().unwrap_or(&wire::Form::default()), out);
         out.string(&append.order);
@@ -125,7 +137,10 @@ impl<'a> Append<'a> {
         for send in &append.messages {
             message.clear();
             message.reserve(send.body.len() + key.name.len() + USUAL_ENVELOPE_BYTES);
-            Stored::encode(&mut message, key.topic, key.name, time, send);
+            match hash {
+                Some(hash) => Stored::encode_nameless(&mut message, key.topic, hash, time, send),
+                None => Stored::encode(&mut message, key.topic, key.name, time, send),
+            }
             out.string(&message);
         }
     }
@@ -194,6 +209,38 @@ impl<'a> Append<'a> {
         let mut reader = Reader(append.messages);
         (0..append.terms.count).try_for_each(|_| Stored::decode(reader.string()?).map(drop))?;
         if reader.is_empty() { Ok(append.key) } else { Err(Malformed) }
+    }
+
+    /// Whether an append is of the kind that streams consist of: it adds messages, and does nothing to a group.
+    pub fn fits_row(append: &wire::Append) -> bool {
+        !append.messages.is_empty() && append.effects.is_none()
+    }
+
+    /// Checks that all of a row's append can be decoded, and that it has the name nowhere.
+    pub fn check_row(bytes: &'a [u8]) -> Result<(), Malformed> {
+        let append = Append::decode(bytes)?;
+        let mut reader = Reader(append.messages);
+        for _ in 0..append.terms.count {
+            Stored::decode(reader.string()?)?.key().map_or(Ok(()), |_| Err(Malformed))?;
+        }
+        let fits = append.key.name.is_empty() && append.terms.count != 0 && append.effects.is_none();
+        if fits && reader.is_empty() { Ok(()) } else { Err(Malformed) }
+    }
+
+    /// What a row's append would have been with its channel's name.
+    pub fn with_name(bytes: &[u8], name: &[u8]) -> Result<Vec<u8>, Malformed> {
+        let (append, mut rest, mut out) = (Append::decode(bytes)?, Reader(bytes), Vec::new());
+        out.number(rest.number::<u32>()?);
+        rest.string()?;
+        out.string(name);
+        out.extend_from_slice(&rest.0[..rest.0.len() - append.messages.len()]);
+        for message in append.messages() {
+            let (stored, mut named) = (Stored::verify(message)?, Vec::new());
+            stored.matches(Key { name, ..append.key }).then_some(()).ok_or(Malformed)?;
+            Stored::encode_content(&mut named, stored.topic, name, stored.time, stored.content());
+            out.string(&named);
+        }
+        Ok(out)
     }
 
     /// Each an encoded [`Stored`], within the bytes that were decoded.
@@ -304,6 +351,14 @@ mod tests {
             Append::encode(&mut bytes, key, GroupId(5), 7, &call);
             prop_assert_eq!(Append::check(&bytes), Ok(key));
             prop_assert!(Append::check(&bytes[..cut.index(bytes.len())]).is_err());
+
+            if Append::fits_row(&call) {
+                let mut row = Vec::new();
+                Append::encode_as(&mut row, (key, Some(NameHash::of(key.name))), GroupId(5), 7, &call);
+                prop_assert_eq!((Append::check_row(&row), Append::with_name(&row, key.name)), (Ok(()), Ok(bytes.clone())));
+                prop_assert!(Append::check_row(&row[..cut.index(row.len())]).is_err());
+            }
+            prop_assert!(Append::check_row(&bytes).is_err());
 
             let owner = bytes::Bytes::from(bytes);
             let append = Append::decode(&owner).unwrap();

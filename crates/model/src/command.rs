@@ -4,7 +4,7 @@
 //! entry    time (8, little-endian) | command*
 //! command  tag | fields
 //! call     (PREVIOUS | previous)? | tag | session | number | awaited | fingerprint (4, little-endian) | fields
-//! row      tag | session | number | awaited | fingerprint | number - previous, or 0 | handle (2, little-endian) | message
+//! row      tag | session | number | awaited | fingerprint | number - previous, or 0 | handle (2, little-endian) | message or append
 //! ```
 //!
 //! A send that closely follows its previous one has that distance in its tag instead.
@@ -130,6 +130,8 @@ pub enum Command<'a> {
     Unbind(u8),
     /// A send to the channel that a handle stands for. Its message is nameless.
     Row(Origin, Handle, &'a [u8]),
+    /// The same for an encoded [`Append`] that [fits a row](Append::fits_row).
+    AppendRow(Origin, Handle, &'a [u8]),
 }
 
 /// Those of a [`Command::Row`].
@@ -214,6 +216,7 @@ pub(crate) mod tag {
     pub const BIND: u8 = 90;
     pub const UNBIND: u8 = 91;
     pub const ROW: u8 = 92;
+    pub const APPEND_ROW: u8 = 93;
     pub const RECALL: u8 = 10;
     pub const SWEPT: u8 = 11;
     pub const FULL: u8 = 12;
@@ -309,6 +312,25 @@ fn decode_end_of_loan<'a>(tag: u8, reader: &mut Reader<'a>) -> Result<Command<'a
             }
         }
     })
+}
+
+#[inline(always)]
+fn encode_row_fields(out: &mut Vec<u8>, tag: u8, (origin, handle, bytes): RowFields) {
+    assert!(origin.previous < origin.number, "a call follows only an earlier one");
+    origin.encode(tag, out);
+    out.number(if origin.previous == 0 { 0 } else { origin.number - origin.previous });
+    handle.encode(out);
+    out.string(bytes);
+}
+
+/// Takes what follows the tag of either kind of row.
+#[inline(always)]
+fn decode_row_fields<'a>(reader: &mut Reader<'a>) -> Result<RowFields<'a>, Malformed> {
+    let (_, mut origin) = Origin::decode(tag::ROW, reader)?;
+    if let distance @ 1.. = reader.number::<u64>()? {
+        origin.previous = origin.number.checked_sub(distance).ok_or(Malformed)?;
+    }
+    Ok((origin, Handle::decode(reader)?, reader.string()?))
 }
 
 impl Origin {
@@ -534,6 +556,9 @@ impl<'a> Command<'a> {
                 out.string(message);
             }
             Command::Row(origin, handle, message) => Command::encode_row(out, (origin, handle, message)),
+            Command::AppendRow(origin, handle, append) => {
+                encode_row_fields(out, tag::APPEND_ROW, (origin, handle, append))
+            }
             Command::Bind(handle, key) => {
                 out.push(tag::BIND);
                 encode_binding(out, handle, key);
@@ -570,12 +595,8 @@ impl<'a> Command<'a> {
 
     /// Appends a [`Command::Row`].
     #[inline(always)]
-    pub fn encode_row(out: &mut Vec<u8>, (origin, handle, message): RowFields) {
-        assert!(origin.previous < origin.number, "a call follows only an earlier one");
-        origin.encode(tag::ROW, out);
-        out.number(if origin.previous == 0 { 0 } else { origin.number - origin.previous });
-        handle.encode(out);
-        out.string(message);
+    pub fn encode_row(out: &mut Vec<u8>, fields: RowFields) {
+        encode_row_fields(out, tag::ROW, fields);
     }
 
     /// Takes the next command if it is a send, and gives its origin and its message.
@@ -598,11 +619,7 @@ impl<'a> Command<'a> {
     pub fn decode_row(reader: &mut Reader<'a>) -> Result<Option<RowFields<'a>>, Malformed> {
         let [tag::ROW, rest @ ..] = reader.0 else { return Ok(None) };
         *reader = Reader(rest);
-        let (_, mut origin) = Origin::decode(tag::ROW, reader)?;
-        if let distance @ 1.. = reader.number::<u64>()? {
-            origin.previous = origin.number.checked_sub(distance).ok_or(Malformed)?;
-        }
-        Ok(Some((origin, Handle::decode(reader)?, reader.string()?)))
+        decode_row_fields(reader).map(Some)
     }
 
     /// Takes the next command.
@@ -614,6 +631,10 @@ impl<'a> Command<'a> {
         let tag = reader.number()?;
         match tag {
             tag::BIND => return decode_binding(reader).map(|(handle, key)| Command::Bind(handle, key)),
+            tag::APPEND_ROW => {
+                return decode_row_fields(reader)
+                    .map(|(origin, handle, append)| Command::AppendRow(origin, handle, append));
+            }
             tag::UNBIND => {
                 return Some(reader.number()?)
                     .filter(|&part| part < PARTS)
@@ -1015,6 +1036,8 @@ mod tests {
                 Command::Call(Origin { previous: c, ..origin }, Action::Send(&bytes)),
                 Command::Call(Origin { previous: b.wrapping_sub(a % 40), ..origin }, Action::Send(&bytes)),
                 Command::Call(origin, Action::Append(&bytes)),
+                Command::Row(Origin { number: b.max(1), previous: c % b.max(1), ..origin }, Handle(7), &bytes),
+                Command::AppendRow(Origin { number: b.max(1), previous: c % b.max(1), ..origin }, Handle(7), &bytes),
                 Command::Call(origin, Action::Admin(&bytes)),
                 Command::Call(origin, Action::Change(key, GroupId(small), Token(a), change)),
             ];

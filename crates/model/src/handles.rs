@@ -1,6 +1,6 @@
 //! Short numbers that stand for channels' names in one shard's log.
 //!
-//! A leader [binds](crate::command::Command::Bind) a handle to the name of a channel that is streaming, and then logs its sends as
+//! A leader [binds](crate::command::Command::Bind) a handle to the name of a channel that is streaming, and then logs its sends and appends as
 //! [rows](crate::command::Command::Row), which have the name nowhere. A handle stands for a name, and not for a life or a session, so the
 //! order of the log decides every race just as it does for other sends. Which names are bound changes only when an entry is applied.
 

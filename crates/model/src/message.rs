@@ -80,7 +80,13 @@ pub struct Stored<'a> {
 impl<'a> Stored<'a> {
     /// Appends the encoding of a message.
     pub fn encode(out: &mut Vec<u8>, topic: TopicId, channel: &[u8], time: LogTime, send: &wire::Send) {
-        Stored::encode_with(out, topic, |out| out.string(channel), time, |out| put_content(out, &send.headers, &send.body));
+        Stored::encode_with(
+            out,
+            topic,
+            |out| out.string(channel),
+            time,
+            |out| put_content(out, &send.headers, &send.body),
+        );
     }
 
     /// Appends the encoding of a nameless message. Only disk format 9 and later may have one.

@@ -554,7 +554,7 @@ pub struct Changes {
     pub runs: Arc<Vec<(Position, Run)>>,
     /// New messages, in the order of the shard's log. One counts as read, and goes when its history ends, unless
     /// `unread` has its life's record.
-    pub placed: Vec<Placed>,
+    pub placed: Arc<Vec<Placed>>,
 }
 
 /// A record whose groups must be listed in the index as having something to read, or taken off that list.

@@ -76,7 +76,8 @@ impl<'a> PlainCall<'a> {
     /// Its fields, if it is such a send.
     #[inline(always)]
     pub fn send(&self) -> Option<PlainSend<'a>> {
-        let PlainCall { shard: _, number, awaited, topic, channel, group, token, kind, salt, previous } = *self;
+        let PlainCall { shard: _, number, awaited, topic, channel, group, token, kind, salt, previous } =
+            *self;
         let (Kind::Send(body), [], 0) = (kind, group, token) else { return None };
         Some(PlainSend { number, awaited, topic, channel, salt, previous, body })
     }

@@ -135,7 +135,7 @@ fn add(changes: &Changes, offspring: &[&Summary], earlier: &Catalog, writes: &mu
     }
     runs::write(|life| earlier.home(space, life), &changes.runs, writes);
     let mut packer = Packer::default();
-    for &Placed { topic, position, address, length, time } in &changes.placed {
+    for &Placed { topic, position, address, length, time } in changes.placed.iter() {
         let label = Label { space, topic, unread: lives.has(position), earliest: time, latest: time };
         packer.add(label, Item { position, location: Location { address, length } }, writes);
     }

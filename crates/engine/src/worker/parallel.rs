@@ -360,7 +360,10 @@ impl Worker {
                 && let Some(call) = PlainCall::decode(&encoded[place.clone()])
             {
                 // Another core has written them.
-                encoded.get(place.start + READ_AHEAD_BYTES..place.end + READ_AHEAD_BYTES).into_iter().for_each(prefetch);
+                encoded
+                    .get(place.start + READ_AHEAD_BYTES..place.end + READ_AHEAD_BYTES)
+                    .into_iter()
+                    .for_each(prefetch);
                 mail.requests.pop();
                 calls.push((id, call));
                 bytes += place.len();
@@ -381,7 +384,13 @@ impl Worker {
     }
 
     /// Gives each shard its calls together. They have been decoded from `owner`.
-    fn open_plain_calls(&mut self, calls: &[(ConnectionId, PlainCall)], owner: &Bytes, view: &NodeView, now: Instant) {
+    fn open_plain_calls(
+        &mut self,
+        calls: &[(ConnectionId, PlainCall)],
+        owner: &Bytes,
+        view: &NodeView,
+        now: Instant,
+    ) {
         if view.config.needs_tokens {
             expect_channels(calls.iter().map(|(_, call)| *call), &self.shards, view);
         }

@@ -127,13 +127,13 @@ impl State {
             let history = eras.topic().history;
             self.summary.lives = lives;
             let mut bytes = 0;
-            for location in append.messages().map(|message| entry.locate(message)) {
-                bytes += u64::from(location.length);
+            for message in append.messages().map(|message| caller.added(entry.locate(message))) {
+                bytes += u64::from(message.size);
                 if has_headroom {
-                    record.count_borrowed(location.length);
+                    record.count_borrowed(message.size);
                 }
-                let run = record.push(history, time, location);
-                self.place(topic, record, location, run);
+                let run = record.push(history, time, message);
+                self.place(topic, record, message.location, run);
             }
             if bytes > 0 || is_absent {
                 self.note_writer(caller, record, bytes);

@@ -21,6 +21,7 @@ mod topics;
 mod unsaved;
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use prost::Message;
@@ -88,6 +89,8 @@ pub struct State {
     pending_bytes: u64,
     /// What the next checkpoint must store, and what the one in flight does.
     placed: Vec<Placed>,
+    /// What the last checkpoint was given. A busy shard uses its memory again, which the kernel would otherwise have to clear anew.
+    saving_placed: Arc<Vec<Placed>>,
     runs: Runs,
     saving_runs: Runs,
     /// The sum of [`Table::checkpoint_bytes`] over all slots.
@@ -123,6 +126,7 @@ impl State {
             unprepared: 0,
             pending_bytes: 0,
             placed: Vec::new(),
+            saving_placed: Arc::default(),
             runs: Runs::default(),
             saving_runs: Runs::default(),
             dirty_bytes: 0,
@@ -329,8 +333,12 @@ impl State {
 
     /// Hands over what has changed since the last call, for a checkpoint.
     pub fn take_changes(&mut self) -> Changes {
-        let room = Vec::with_capacity(self.placed.len() + self.placed.len() / 4);
-        let placed = std::mem::replace(&mut self.placed, room);
+        let count = self.placed.len();
+        let spare = Arc::into_inner(std::mem::take(&mut self.saving_placed));
+        let spare = spare.filter(|it| (count..=4 * count).contains(&it.capacity()));
+        let mut room = spare.unwrap_or_else(|| Vec::with_capacity(count + count / 2));
+        room.clear();
+        self.saving_placed = Arc::new(std::mem::replace(&mut self.placed, room));
         (self.saving_index, self.dirty_bytes) = (self.summary.index, 0);
         self.unsaved_parts = UnsavedParts::default();
         self.saving_runs = self.runs.take();
@@ -345,13 +353,16 @@ impl State {
             unread,
             sessions: self.sessions.take_changed(),
             runs: self.saving_runs.share(),
-            placed,
+            placed: self.saving_placed.clone(),
         }
     }
 
     /// The last changes that were taken are durable.
     pub fn saved(&mut self) {
         self.saved_index = self.saving_index;
+        if self.placed.is_empty() {
+            (self.placed, self.saving_placed) = Default::default();
+        }
         self.offspring.iter_mut().for_each(|it| it.is_saved = it.space.is_some());
         self.recent.keep_runs(self.saved_index, std::mem::take(&mut self.saving_runs));
         self.table.saved();

@@ -5,6 +5,7 @@
 
 use std::ops::Range;
 
+use runnel_model::append::Append;
 use runnel_model::channel::Key;
 use runnel_model::codec::{Malformed, Reader};
 use runnel_model::command::{self, Action, Command, Membership, Origin};
@@ -35,6 +36,7 @@ pub struct Prepared {
 pub(super) enum Kind {
     Send,
     Row(Handle),
+    AppendRow(Handle),
     /// Any other command that names a channel.
     OfChannel,
     OfShard,
@@ -103,7 +105,14 @@ pub fn prepare<'a>(
             let key = command.key()?;
             keys.extend(key);
             let kind = if key.is_some() { Kind::OfChannel } else { Kind::OfShard };
-            let origin = if let Command::Call(origin, _) = command { origin } else { Origin::default() };
+            let (origin, kind) = match command {
+                Command::Call(origin, _) => (origin, kind),
+                Command::AppendRow(origin, handle, append) => {
+                    Append::check_row(append)?;
+                    (origin, Kind::AppendRow(handle))
+                }
+                _ => (Origin::default(), kind),
+            };
             commands.push(Prepared { origin, bytes: start..offset(reader), kind, slot });
         }
     }

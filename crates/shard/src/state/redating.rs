@@ -35,6 +35,9 @@ impl State {
                 let (count, key) = match command {
                     Command::Bind(handle, key) => (0, names.insert(handle, key)),
                     Command::Row(_, handle, _) => (1, names.get(&handle).copied()),
+                    Command::AppendRow(_, handle, bytes) => {
+                        (Append::decode(bytes).map_or(0, |it| it.terms.count), names.get(&handle).copied())
+                    }
                     Command::Call(_, Action::Send(_)) => (1, command.key().ok().flatten()),
                     Command::Call(_, Action::Append(bytes)) => {
                         Append::decode(bytes).map_or((0, None), |it| (it.terms.count, Some(it.key)))

@@ -6,6 +6,7 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use proptest::prelude::*;
 use prost::Message;
+use runnel_model::append::Append;
 use runnel_model::channel::{Eras, Key, Record};
 use runnel_model::command::{Action, Change, Command, Origin};
 use runnel_model::counters::Counters;
@@ -16,7 +17,7 @@ use runnel_model::message::{Address, NameHash, Stored};
 use runnel_model::stats::Full;
 use runnel_model::storage::{EntryHeader, Placed, Saved};
 use runnel_model::summary::Summary;
-use runnel_proto::wire::{Cluster, Group, Send, Topic};
+use runnel_proto::wire::{self, Cluster, Group, Send, Topic};
 use runnel_proto::{Position, Token};
 
 use super::table::Keep;
@@ -110,7 +111,7 @@ impl Replica {
         self.records.extend(changes.records.iter().map(|(key, bytes)| (key.name.to_vec(), bytes.to_vec())));
         self.sessions.extend(changes.sessions);
         self.sessions.retain(|_, bytes| !bytes.is_empty());
-        self.placed.extend(changes.placed);
+        self.placed.extend(changes.placed.iter());
         self.runs.extend(changes.runs.iter().map(|run| format!("{run:?}")));
         changes.summary
     }
@@ -186,6 +187,36 @@ impl Shard {
         self.log_either(&plain, &row);
     }
 
+    /// Each has a new epoch, so it is its producer's next unless the time has stood still.
+    fn append(&mut self, channel: usize, amount: u64) {
+        let (origin, key) = (self.origin(2, 0), KEYS[channel]);
+        let append = wire::Append {
+            messages: vec![
+                Send { body: vec![0; amount as usize].into(), headers: vec![] };
+                1 + amount as usize % 11
+            ],
+            producer: amount.is_multiple_of(2).then(|| wire::Producer {
+                id: (amount / 20).to_string().into(),
+                epoch: self.time,
+                seq: 0,
+            }),
+            form: (amount > 55).then(|| wire::Form {
+                closed: amount == 59,
+                abandon_after: 300,
+                ..Default::default()
+            }),
+            ..Default::default()
+        };
+        let [named, nameless] = [None, Some(NameHash::of(key.name))].map(|hash| {
+            let mut bytes = Vec::new();
+            Append::encode_as(&mut bytes, (key, hash), GROUP, self.time, &append);
+            bytes
+        });
+        let plain = Command::Call(origin, Action::Append(&named));
+        let row = self.handles[channel].map_or(plain, |handle| Command::AppendRow(origin, handle, &nameless));
+        self.log_either(&[plain], &[row]);
+    }
+
     fn step(&mut self, kind: u8, channel: usize, amount: u64) {
         self.time += if kind == 0 { 20 * amount } else { amount / 4 };
         let record = self.plain.record(KEYS[channel]);
@@ -222,6 +253,7 @@ impl Shard {
             19 => self.send(channel, (3, 0), amount, None),
             // A session remembers only its calls among the last ten, so some of these are refused.
             20..=25 => self.send(channel, (2, self.number.saturating_sub(amount % 12)), amount, None),
+            26..=35 => self.append(channel, amount),
             _ => self.send(channel, (2, 0), amount, None),
         }
     }
@@ -300,11 +332,15 @@ fn a_salvage_redates_the_rows_of_handles_that_were_bound_before_a_restart_or_in_
     let (replica, row) =
         (&mut shard.buffered, Command::Row(Origin { number: 9, ..Origin::default() }, Handle(1), &message));
     let committed = replica.append(1, &[row]);
-    replica.append(1, &[row, Command::Bind(Handle(1), KEYS[1]), row, row]);
+    let (mut append, two) =
+        (Vec::new(), wire::Append { messages: vec![Send::default(); 2], ..Default::default() });
+    Append::encode_as(&mut append, (KEYS[1], Some(NameHash::default())), GROUP, 1, &two);
+    let append = Command::AppendRow(Origin { number: 9, ..Origin::default() }, Handle(1), &append);
+    replica.append(1, &[row, Command::Bind(Handle(1), KEYS[1]), row, row, append]);
     let entry = replica.state.redating_entry(committed).unwrap();
     let commands = Vec::from_iter(runnel_model::command::decode_entry(&entry).1.map(Result::unwrap));
     assert_eq!(
         commands,
-        [Command::EnterGeneration, Command::Redate(KEYS[0], 1), Command::Redate(KEYS[1], 2)]
+        [Command::EnterGeneration, Command::Redate(KEYS[0], 1), Command::Redate(KEYS[1], 4)]
     );
 }

@@ -102,6 +102,7 @@ impl Copies {
             let (origin, action) = match command.expect("a leader encoded it") {
                 Command::Call(origin, action) => (origin, action),
                 Command::Row(origin, _, message) => (origin, Action::Send(message)),
+                Command::AppendRow(origin, _, append) => (origin, Action::Append(append)),
                 _ => continue,
             };
             let call = (shard, origin.session, origin.number);

@@ -255,7 +255,7 @@ impl Rig {
             .unwrap();
         let position = record.position(record.last);
         std::sync::Arc::make_mut(&mut self.changes.runs).extend(run.map(|run| (position, run)));
-        self.changes.placed.push(Placed {
+        std::sync::Arc::make_mut(&mut self.changes.placed).push(Placed {
             topic: TOPIC,
             position,
             address: location.address,

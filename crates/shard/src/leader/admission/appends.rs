@@ -4,6 +4,7 @@ use runnel_model::append::Append;
 use runnel_model::channel::Key;
 use runnel_model::command::Action;
 use runnel_model::ids::{GroupId, TopicId};
+use runnel_model::message::NameHash;
 use runnel_proto::limits::MAX_HEADERS;
 use runnel_proto::wire::append::Mode;
 use runnel_proto::wire::effects::Group;
@@ -11,6 +12,7 @@ use runnel_proto::wire::form::Expiry;
 use runnel_proto::wire::{Call, Topic};
 use runnel_proto::{Code, Error, Position, limits, wire};
 
+use super::binder::Binder;
 use super::forecasts::{Forecast, wrong_forecast};
 use super::intake::{check_intake, is_metered, pace_append};
 use super::target::{Target, topic_of_channel};
@@ -114,12 +116,18 @@ impl Leading<'_> {
         append: &wire::Append,
         unpaid: Option<Code>,
     ) -> Result<(), Error> {
-        let bytes = encode_append(target, append, &mut self.cx)?;
+        let may_be_row = unpaid.is_none() && Append::fits_row(append) && Binder::is_allowed(&self.cx);
+        let hash = may_be_row.then(|| NameHash::of(target.key.name));
+        let handle = hash.and_then(|hash| self.parts.binder.handle_of(target.key, hash));
+        let (bytes, is_row) = encode_append(target, hash.filter(|_| handle.is_some()), append, &mut self.cx)?;
         if let Some(Expiry::ExpiresAt(_)) = append.form.as_ref().and_then(|form| form.expiry) {
             self.parts.leaps.expect_time_of_day(target.key.topic, &mut self.cx);
         }
-        let result = self.log_as(reply_to, call, Action::Append(&bytes), unpaid);
+        let result = self.log_by(handle.filter(|_| is_row), reply_to, call, Action::Append(&bytes), unpaid);
         self.cx.local.clients.spare_buffers.give_back(bytes);
+        if let (Ok(()), Some(hash), None) = (&result, hash, handle) {
+            self.parts.binder.note_named_send(target.key, hash, &mut self.cx);
+        }
         result
     }
 }
@@ -178,12 +186,22 @@ fn check_trim(key: Key, through: Position, cx: &mut LeaderContext) -> Result<(),
     }
 }
 
+/// With a `hash`, it leaves out the name if that can't decide whether the append is too large. Says whether it has.
 fn encode_append(
     Target { key, group }: Target,
+    hash: Option<NameHash>,
     append: &wire::Append,
     cx: &mut LeaderContext,
-) -> Result<Vec<u8>, Error> {
+) -> Result<(Vec<u8>, bool), Error> {
     let mut bytes = cx.local.clients.spare_buffers.take();
+    if hash.is_some() {
+        Append::encode_as(&mut bytes, (key, hash), group, cx.time(), append);
+        // Each name may also make a length longer by a byte.
+        if bytes.len() + (append.messages.len() + 1) * (key.name.len() + 1) <= MAX_COMMAND_BYTES {
+            return Ok((bytes, true));
+        }
+        bytes.clear();
+    }
     Append::encode(&mut bytes, key, group, cx.time(), append);
     if bytes.len() > MAX_COMMAND_BYTES {
         let why = format!(
@@ -192,5 +210,5 @@ fn encode_append(
         );
         return Err(Error::new(Code::MessageTooLarge, why));
     }
-    Ok(bytes)
+    Ok((bytes, false))
 }

@@ -80,7 +80,7 @@ impl Binder {
         self.names[usize::from(handle.0)].0[..] == *name
     }
 
-    /// Call when a send has been logged under its channel's name.
+    /// Call when a send, or an append that fits a row, has been logged under its channel's name.
     pub fn note_named_send(&mut self, key: Key, hash: NameHash, cx: &mut LeaderContext) {
         // Nobody is charged for a `Bind`, so there are none while room is rationed.
         if cx.rate_limit.is_in_force() || !self.is_seen_again(hash, cx.now) {

@@ -457,24 +457,13 @@ impl Leading<'_> {
         call: &Call,
         action: Action,
     ) -> Result<(), Error> {
-        self.log_as(reply_to, call, action, None)
+        self.log_by(None, reply_to, call, action, None)
     }
 
-    /// With `unpaid`, the call is not charged, and is refused with that code if it would store anything new.
+    /// With a `handle`, the call is a send or an append without the name, and is logged as a row. With `unpaid`, it is not
+    /// charged, and is refused with that code if it would store anything new.
     #[inline]
-    pub(in crate::leader) fn log_as(
-        &mut self,
-        reply_to: ReplyTo,
-        call: &Call,
-        action: Action,
-        unpaid: Option<Code>,
-    ) -> Result<(), Error> {
-        self.log_by(None, reply_to, call, action, unpaid)
-    }
-
-    /// With a `handle`, the call is a send, and is logged as a row.
-    #[inline]
-    fn log_by(
+    pub(super) fn log_by(
         &mut self,
         handle: Option<Handle>,
         reply_to: ReplyTo,
@@ -514,6 +503,7 @@ impl Leading<'_> {
         let origin = Origin { session, number, awaited: call.awaited, fingerprint, previous };
         let command = match (handle, action) {
             (Some(handle), Action::Send(message)) => Command::Row(origin, handle, message),
+            (Some(handle), Action::Append(append)) => Command::AppendRow(origin, handle, append),
             _ => Command::Call(origin, action),
         };
         self.cx.local.counters.rows += u64::from(handle.is_some());

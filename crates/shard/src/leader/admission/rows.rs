@@ -92,13 +92,15 @@ impl Leading<'_> {
             if last_topic.is_none_or(|(name, _)| name != send.topic) {
                 let topic = self.cx.topic_named(send.topic)?;
                 let (id, groups) = (TopicId(topic.id), topic.groups.len() as u32);
-                last_topic = Some((send.topic, Settings { id, max_message_bytes: topic.max_message_bytes, groups }));
+                last_topic =
+                    Some((send.topic, Settings { id, max_message_bytes: topic.max_message_bytes, groups }));
             }
             Some(Guess { topic: last_topic?.1, hash: NameHash::of(send.channel), handle: Handle(0) })
         };
         let mut guesses = SmallVec::from_iter(calls.clone().map(hash));
         for guess in guesses.iter_mut() {
-            let handle = |it: Guess| Some(Guess { handle: self.parts.binder.guess(it.topic.id, it.hash)?, ..it });
+            let handle =
+                |it: Guess| Some(Guess { handle: self.parts.binder.guess(it.topic.id, it.hash)?, ..it });
             *guess = Option::and_then(*guess, handle);
         }
         calls.for_each(|&(from, _)| self.parts.bindings.warm_connection(from));
@@ -163,7 +165,11 @@ impl Leading<'_> {
         {
             let (call, redaction) = (call(), Redaction::Nothing);
             let deadline = Deadline::new(self.cx.now, call.timeout);
-            self.refuse_call(ReplyTo { connection: from, session, generation, number, deadline, redaction }, &call, error);
+            self.refuse_call(
+                ReplyTo { connection: from, session, generation, number, deadline, redaction },
+                &call,
+                error,
+            );
             return true;
         }
         let fingerprint = Fingerprint::of_plain(&mut batch.fields, send);
@@ -178,9 +184,16 @@ impl Leading<'_> {
 
     /// Counts a send against its subject's quotas, unless its access token does not grant it.
     #[inline(never)]
-    fn take_share_if_allowed(&mut self, from: ConnectionId, call: &Call, message: &[u8]) -> Option<Result<(), Error>> {
+    fn take_share_if_allowed(
+        &mut self,
+        from: ConnectionId,
+        call: &Call,
+        message: &[u8],
+    ) -> Option<Result<(), Error>> {
         check_rights(from, call, call.kind.as_ref()?, &self.cx).ok()?;
         let leave = take_share(from, call, Action::Send(message), &mut self.cx);
-        Some(leave.map(|leave| assert!(leave == Leave::default(), "a plain send is its own subject's, and is paid for")))
+        Some(leave.map(|leave| {
+            assert!(leave == Leave::default(), "a plain send is its own subject's, and is paid for")
+        }))
     }
 }

@@ -6,7 +6,7 @@ use runnel_model::channel::{Added, Cursor, Eras, NO_SESSION, RUN_LENGTH, Record,
 use runnel_model::command::{Action, Change, EVERY_GROUP, Origin};
 use runnel_model::handles::Handle;
 use runnel_model::ids::{GroupId, LogTime, SessionId, SubjectId, TopicId};
-use runnel_model::message::Stored;
+use runnel_model::message::{Location, Stored};
 use runnel_proto::wire::{Paused, admin};
 use runnel_proto::{Code, Token};
 
@@ -25,6 +25,8 @@ const STREAMING_GAP: u64 = 250;
 /// Appends leave a record encoded if its order and producers take more, since the table does not count their decoded copy.
 const MAX_DECODED_PRODUCER_BYTES: usize = 256;
 
+const BOUND: &str = "a leader binds a handle before it uses it";
+
 /// Who has made a call, and what the commands just before it have said of its quotas.
 #[derive(Clone, Copy, Default)]
 pub(in crate::state) struct Caller {
@@ -33,8 +35,16 @@ pub(in crate::state) struct Caller {
     pub on_behalf_of: Option<SubjectId>,
     /// How the call is refused if it would store anything new.
     pub unpaid: Option<Code>,
-    /// The call is a send whose message is nameless.
-    pub is_row: bool,
+    /// If the call is a row, the length of the name that its messages lack.
+    pub name_bytes: Option<u16>,
+}
+
+impl Caller {
+    /// One of the call's messages, which counts at its size with the name.
+    #[inline(always)]
+    pub fn added(self, location: Location) -> Added {
+        self.name_bytes.map_or(location.into(), |name_bytes| Added::nameless(location, name_bytes.into()))
+    }
 }
 
 impl State {
@@ -64,13 +74,7 @@ impl State {
     ) {
         let topic = self.table.key(slot).topic;
         if let (Action::Send(message), Some(place)) = (action, self.table.place(slot))
-            && self.send_to_open_record(
-                caller,
-                (message, entry.locate(message).into()),
-                (slot, place, topic),
-                entry,
-                observer,
-            )
+            && self.send_to_open_record(caller, message, (slot, place, topic), entry, observer)
         {
             return;
         }
@@ -86,19 +90,35 @@ impl State {
         entry: &Pending,
         observer: &mut impl Observer,
     ) {
-        let Bound { slot, topic, name_bytes, place } =
-            self.handles.get(handle).expect("a leader binds a handle before it uses it");
+        let Bound { slot, topic, name_bytes, place } = self.handles.get(handle).expect(BOUND);
         debug_assert!(Stored::decode(message).is_ok_and(|it| it.matches(self.table.key(slot))));
         self.row_slots.push(slot);
-        let added = Added::nameless(entry.locate(message), name_bytes.into());
+        let caller = Caller { name_bytes: Some(name_bytes), ..caller };
         if let Some(place) = place
-            && self.send_to_open_record(caller, (message, added), (slot, place, topic), entry, observer)
+            && self.send_to_open_record(caller, message, (slot, place, topic), entry, observer)
         {
             return;
         }
         self.apply_to_record(caller, Action::Send(message), (slot, topic, spare), entry, observer);
         self.table.note_use(slot);
         self.handles.note_place(handle, &self.table);
+    }
+
+    #[inline(never)]
+    pub(super) fn apply_append_row(
+        &mut self,
+        caller: Caller,
+        (handle, append): (Handle, &[u8]),
+        spare: &mut Record,
+        entry: &Pending,
+        observer: &mut impl Observer,
+    ) {
+        let Bound { slot, topic, name_bytes, .. } = self.handles.get(handle).expect(BOUND);
+        debug_assert!(Append::with_name(append, self.table.key(slot).name).is_ok());
+        self.row_slots.push(slot);
+        let caller = Caller { name_bytes: Some(name_bytes), ..caller };
+        self.apply_to_record(caller, Action::Append(append), (slot, topic, spare), entry, observer);
+        self.table.note_use(slot);
     }
 
     /// Unless the table lends its own record, a copy is made in `spare`.
@@ -163,11 +183,7 @@ impl State {
         let (last_before, mut only_adds_messages) = (record.last, matches!(action, Action::Send(_)));
         let result = match action {
             _ if !self.sessions.may_follow(origin) => Err(Code::EarlierSendRefused),
-            Action::Send(message) if caller.is_row => {
-                let added = Added::nameless(entry.locate(message), self.table.key(slot).name.len());
-                self.send(caller, topic, record, added)
-            }
-            Action::Send(message) => self.send(caller, topic, record, entry.locate(message).into()),
+            Action::Send(message) => self.send(caller, topic, record, caller.added(entry.locate(message))),
             Action::Append(append) => {
                 let append = Append::decode(append).expect(CHECKED);
                 let (has_effects, bytes_before) = (append.effects.is_some(), record.producer_bytes());

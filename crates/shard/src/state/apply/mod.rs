@@ -97,7 +97,7 @@ impl State {
         for at in 0..entry.commands.len() + 4 * STAGE_COMMANDS {
             let behind = |stages: usize| entry.commands.get(at.wrapping_sub(stages * STAGE_COMMANDS));
             entry.commands.get(at + 2 * STAGE_COMMANDS).into_iter().for_each(prefetch_line);
-            if let Some(Kind::Row(handle)) = behind(0).map(Prepared::kind) {
+            if let Some(Kind::Row(handle) | Kind::AppendRow(handle)) = behind(0).map(Prepared::kind) {
                 self.handles.prefetch(handle);
             }
             self.warm(Stage::First, behind(1), entry, observer);
@@ -131,8 +131,12 @@ impl State {
                 }
                 Unbind(part) => self.handles.unbind(part, &mut self.table),
                 Row(origin, handle, message) => {
-                    let caller = Caller { origin, is_row: true, ..std::mem::take(&mut caller) };
+                    let caller = Caller { origin, ..std::mem::take(&mut caller) };
                     self.apply_row(caller, (handle, message), &mut spare, entry, observer);
+                }
+                AppendRow(origin, handle, append) => {
+                    let caller = Caller { origin, ..std::mem::take(&mut caller) };
+                    self.apply_append_row(caller, (handle, append), &mut spare, entry, observer);
                 }
                 OnBehalfOf(subject) => caller.on_behalf_of = Some(subject),
                 Unpaid(code) => caller.unpaid = Some(code),
@@ -178,6 +182,10 @@ impl State {
             Kind::OfShard => return,
             Kind::Row(handle) => match self.handles.get(handle) {
                 Some(bound) => (bound.slot, bound.place),
+                None => return,
+            },
+            Kind::AppendRow(handle) => match self.handles.get(handle) {
+                Some(bound) => (bound.slot, None),
                 None => return,
             },
             Kind::Send | Kind::OfChannel => (command.slot, None),

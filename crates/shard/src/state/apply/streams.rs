@@ -2,7 +2,7 @@
 //!
 //! The rules are those of [`State::send`]. It spares only the settling before them, and the bookkeeping after.
 
-use runnel_model::channel::{Added, Record};
+use runnel_model::channel::Record;
 use runnel_model::ids::TopicId;
 
 use super::{Caller, Observer, Subject};
@@ -15,7 +15,7 @@ impl State {
     pub(super) fn send_to_open_record(
         &mut self,
         caller: Caller,
-        (message, added): (&[u8], Added),
+        message: &[u8],
         (slot, place, topic): (SlotId, Place, TopicId),
         entry: &Pending,
         observer: &mut impl Observer,
@@ -26,6 +26,7 @@ impl State {
         let Some(mut record) = self.table.decoded_at(place).take_if(|it| !it.has_many_writers()) else {
             return false;
         };
+        let added = caller.added(entry.locate(message));
         let result = self.send(caller, topic, &mut record, added);
         if let Ok(outcome) = result {
             let eras = self.summary.eras_mut(topic).expect("the send has been accepted");
