@@ -78,6 +78,7 @@ mod tests {
         Row,
         Append,
         Commit,
+        AppendRow,
     }
 
     #[derive(Clone, Copy, Debug)]
@@ -87,7 +88,7 @@ mod tests {
         channel: u16,
     }
 
-    const FORMS: [Form; 4] = [Form::Send, Form::Row, Form::Append, Form::Commit];
+    const FORMS: [Form; 5] = [Form::Send, Form::Row, Form::Append, Form::Commit, Form::AppendRow];
     const ALICE: Sender = Sender { session: 1, payer: 0, channel: 1 };
 
     fn call(
@@ -116,11 +117,15 @@ mod tests {
                 Stored::encode_nameless(&mut inner, key.topic, NameHash::of(key.name), time, &send);
                 Command::Row(origin, Handle(channel), &inner)
             }
-            Form::Append => {
+            Form::Append | Form::AppendRow => {
                 let producer = Some(wire::Producer { id: "loan".into(), epoch: 9, seq: number });
                 let append = wire::Append { messages: vec![send; 2], producer, ..wire::Append::default() };
-                Append::encode(&mut inner, key, GroupId(1), time, &append);
-                Command::Call(origin, Action::Append(&inner))
+                let hash = matches!(form, Form::AppendRow).then(|| NameHash::of(key.name));
+                Append::encode_as(&mut inner, (key, hash), GroupId(1), time, &append);
+                match hash {
+                    Some(_) => Command::AppendRow(origin, Handle(channel), &inner),
+                    None => Command::Call(origin, Action::Append(&inner)),
+                }
             }
             Form::Commit => Command::Call(
                 origin,
@@ -156,7 +161,7 @@ mod tests {
     proptest! {
         #[test]
         fn entries_come_back_byte_for_byte_even_if_they_are_damaged(
-            calls in prop::collection::vec((0..4_usize, 0..2_u64, 0..3_u16, 1..400_u64, 1..500_u64, "[ab\"]{0,4}"), 1..60),
+            calls in prop::collection::vec((0..5_usize, 0..2_u64, 0..3_u16, 1..400_u64, 1..500_u64, "[ab\"]{0,4}"), 1..60),
             changes in prop::collection::vec(any::<(prop::sample::Index, u8)>(), 0..3),
             slots in 0..30_usize,
         ) {
@@ -177,7 +182,7 @@ mod tests {
         let sizes = FORMS.map(|form| {
             packed_bytes(&[[900, 1], [901, 1]].map(|at| call(form, ALICE, at, &at[0].to_string())))
         });
-        assert!(sizes.iter().zip([22, 22, 42, 14]).all(|(&size, most)| size <= most), "{sizes:?}");
+        assert!(sizes.iter().zip([22, 22, 42, 14, 42]).all(|(&size, most)| size <= most), "{sizes:?}");
     }
 
     #[test]

@@ -976,6 +976,30 @@ mod tests {
     use super::*;
     use proptest::prelude::*;
 
+    #[test]
+    fn rows_and_their_handles_keep_their_encoding() {
+        let fingerprint = Fingerprint([1, 2, 3, 4]);
+        let origin = Origin { session: SessionId(5), number: 9, awaited: 6, fingerprint, previous: 2 };
+        let encoded = |command: Command| {
+            let mut bytes = Vec::new();
+            command.encode(&mut bytes);
+            bytes
+        };
+        assert_eq!(
+            encoded(Command::Bind(Handle(258), Key { topic: TopicId(3), name: b"a" })),
+            [90, 2, 1, 3, 1, b'a']
+        );
+        assert_eq!(encoded(Command::Unbind(15)), [91, 15]);
+        assert_eq!(
+            encoded(Command::Row(origin, Handle(258), &[8])),
+            [92, 5, 9, 6, 1, 2, 3, 4, 7, 2, 1, 1, 8]
+        );
+        assert_eq!(
+            encoded(Command::AppendRow(origin, Handle(258), &[8])),
+            [93, 5, 9, 6, 1, 2, 3, 4, 7, 2, 1, 1, 8]
+        );
+    }
+
     proptest! {
         #[test]
         fn commands_round_trip(time: u64, [a, b, c]: [u64; 3], small: u32, kind in 1..=11u64, bytes: Vec<u8>) {

@@ -4,7 +4,7 @@
 //! is unusual in any way stays as it is.
 //!
 //! ```text
-//! key  shape | shard | payer | session | length | what follows the call's origin | a message's topic and channel
+//! key  shape | shard | payer | session | length | what follows the call's origin | a message's topic and channel, or an append's lasting terms
 //! ```
 //!
 //! The shard, the payer and the session only keep keys apart, so that one sender's text is never compared with another's.
@@ -24,6 +24,7 @@ const COMMIT: u8 = 2;
 const APPEND: u8 = 3;
 /// One of an append's messages.
 const MESSAGE: u8 = 4;
+const APPEND_ROW: u8 = 5;
 
 /// Takes an item's records, and what lies between them.
 pub struct Splitter<'a, 'b, P> {
@@ -57,6 +58,7 @@ impl<'a, P: Protocol> Splitter<'a, '_, P> {
             let bytes = &from[..from.len() - reader.0.len()];
             let (origin, shape) = match command {
                 Command::Row(origin, ..) => (origin, ROW),
+                Command::AppendRow(origin, ..) => (origin, APPEND_ROW),
                 Command::Call(origin, Action::Send(_)) => (origin, SEND),
                 Command::Call(origin, Action::Change(.., Change::Commit(_))) => (origin, COMMIT),
                 Command::Call(origin, Action::Append(_)) => (origin, APPEND),
@@ -96,11 +98,12 @@ impl<'a, P: Protocol> Splitter<'a, '_, P> {
                 })?;
                 parts.record.body = std::mem::take(&mut rest);
             }
-            APPEND => {
+            APPEND | APPEND_ROW => {
+                parts.fixed = rest.split_off(..if shape == APPEND_ROW { 2 } else { 0 })?;
                 parts.record.numbers[3] = take_number(&mut rest)?;
                 let messages = Append::decode(rest).ok()?.encoded_messages().len();
                 let mut terms = rest.split_off(..rest.len() - messages)?;
-                parts.fixed = take_span(&mut terms, skip_lasting_terms)?;
+                parts.channel = take_span(&mut terms, skip_lasting_terms)?;
                 parts.record.body = terms;
             }
             _ => {
@@ -131,6 +134,11 @@ impl<'a, P: Protocol> Splitter<'a, '_, P> {
     }
 }
 
+#[inline]
+fn is_row(shape: u8) -> bool {
+    matches!(shape, ROW | APPEND_ROW)
+}
+
 /// The third number is the tag, with the distance to the previous call above it.
 #[inline]
 fn take_origin(rest: &mut &[u8], parts: &mut Parts) -> Option<()> {
@@ -141,13 +149,13 @@ fn take_origin(rest: &mut &[u8], parts: &mut Parts) -> Option<()> {
     let [_session, number, awaited] = [take_number(rest)?, take_number(rest)?, take_number(rest)?];
     parts.record.hashes[0] = take_hash(rest)?;
     let distance = match (parts.shape, previous) {
-        (ROW, None) => take_number(rest)?,
-        (_, Some(_)) if tag >= 0x80 || parts.shape == ROW => return None,
+        (ROW | APPEND_ROW, None) => take_number(rest)?,
+        (_, Some(_)) if tag >= 0x80 || is_row(parts.shape) => return None,
         (_, Some(previous)) => number.checked_sub(previous).filter(|&distance| distance > 0)?,
         (_, None) => 0,
     };
     // Most rows differ only a little in their distances, and most sends only in their tags.
-    let link = if parts.shape == ROW { distance } else { distance.checked_mul(256)? | u64::from(tag) };
+    let link = if is_row(parts.shape) { distance } else { distance.checked_mul(256)? | u64::from(tag) };
     parts.record.numbers[..3].copy_from_slice(&[number, awaited, link]);
     Some(())
 }
@@ -211,25 +219,30 @@ pub fn write(
     out: &mut Vec<u8>,
 ) -> Option<()> {
     let (mut key, [number, awaited, link, last]) = (Reader(key), numbers);
-    let [shape] = key.array().ok().filter(|&[shape]| shape <= MESSAGE)?;
+    let [shape] = key.array().ok().filter(|&[shape]| shape <= APPEND_ROW)?;
     let [_shard, _payer, session] = [key.number::<u64>().ok()?, key.number().ok()?, key.number().ok()?];
     let (fixed, channel) = (key.string().ok()?, key.0);
     if shape != MESSAGE {
-        if shape != ROW && link >> 8 != 0 {
+        if !is_row(shape) && link >> 8 != 0 {
             out.push(tag::PREVIOUS);
             out.number(number.wrapping_sub(link >> 8));
         }
-        out.push(if shape == ROW { tag::ROW } else { link as u8 });
+        out.push(match shape {
+            ROW => tag::ROW,
+            APPEND_ROW => tag::APPEND_ROW,
+            _ => link as u8,
+        });
         [session, number, awaited].into_iter().for_each(|number| out.number(number));
         out.extend_from_slice(&fingerprint.to_le_bytes());
     }
-    match shape {
-        ROW => out.number(link),
-        APPEND => out.number(last),
-        _ => {}
+    if is_row(shape) {
+        out.number(link);
     }
     out.extend_from_slice(fixed);
-    if !matches!(shape, COMMIT | APPEND) {
+    if matches!(shape, APPEND | APPEND_ROW) {
+        out.number(last);
+        out.extend_from_slice(channel);
+    } else if shape != COMMIT {
         out.number((4 + channel.len() + prost::encoding::encoded_len_varint(last) + body.len()) as u64);
         out.extend_from_slice(&checksum.to_le_bytes());
         out.extend_from_slice(channel);

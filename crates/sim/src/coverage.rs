@@ -97,6 +97,7 @@ const OWN: &[&str] = &[
     "GAP",
     "sends_to_closed_channels",
     "sends_refused_behind_others",
+    "appends_as_rows",
     "holds_finished",
     "follows_at_an_abandonment",
     "expiries_by_form",

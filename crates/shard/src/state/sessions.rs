@@ -333,7 +333,7 @@ impl Sessions {
     }
 
     /// Remembers a call's outcome, and drops those that the call says are no longer awaited.
-    #[inline]
+    #[inline(always)]
     pub fn record(&mut self, origin: Origin, outcome: Outcome) {
         // A leader begins only once all earlier entries are applied, and keeps track from there.
         let session = self.by_id.get_mut(&origin.session).expect("a leader proposes only for open sessions");
