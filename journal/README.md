@@ -371,3 +371,6 @@ When you add an entry, add one line for it to the list where it belongs.
 - [4003](4003-the-cost-of-a-tiny-job.md) In the strained seeds, a job's cost follows its size.
 - [4020](4020-where-the-time-goes-on-forty-machines.md) Where the time goes on forty machines: the median is their network, and the tail is a machine that loses its cores.
 - [4152](4152-where-a-turn-s-time-goes.md) The whole path's table: a first token is five round trips, and a lone turn costs the nodes most.
+- [4080](4080-sends-go-to-open-records.md) Streams and the ring are gone. A send goes straight to its open record, which is fetched in stages.
+- [4081](4081-rows-are-admitted-in-batches.md) A worker admits rows in batches, without making them calls.
+- [4082](4082-appends-are-rows-too.md) A streaming channel's appends have its name nowhere either.
