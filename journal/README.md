@@ -374,3 +374,6 @@ When you add an entry, add one line for it to the list where it belongs.
 - [4080](4080-sends-go-to-open-records.md) Streams and the ring are gone. A send goes straight to its open record, which is fetched in stages.
 - [4081](4081-rows-are-admitted-in-batches.md) A worker admits rows in batches, without making them calls.
 - [4082](4082-appends-are-rows-too.md) A streaming channel's appends have its name nowhere either.
+- [4170](4170-batches-and-streaming-bodies.md) A line of a batch is a POST, and keeps its order because no second try can overtake.
+- [4171](4171-what-an-http-append-costs.md) Where the time of an append over HTTP goes, singly and in batches, and what gathering the calls gains.
+- [4172](4172-lines-replays-and-go.md) `send --lines` uses a writer, a replay is a tail, long reads scan the index, and Go keeps its machine code.
