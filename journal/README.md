@@ -377,3 +377,4 @@ When you add an entry, add one line for it to the list where it belongs.
 - [4170](4170-batches-and-streaming-bodies.md) A line of a batch is a POST, and keeps its order because no second try can overtake.
 - [4171](4171-what-an-http-append-costs.md) Where the time of an append over HTTP goes, singly and in batches, and what gathering the calls gains.
 - [4172](4172-lines-replays-and-go.md) `send --lines` uses a writer, a replay is a tail, long reads scan the index, and Go keeps its machine code.
+- [4130](4130-packed-frames.md) Packed frames send what differs from a channel's last message, by whole fields. That beats zstd in bytes and CPU, and betrays no text.
