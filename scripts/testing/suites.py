@@ -100,7 +100,15 @@ SUITES = [
     waiting("compat", "tests/compat/test", system=("javac",)),
     waiting("upgrades", f"{CARGO_TEST} --test processes -- upgrades::", "previous-release", clusters=SOME),
     waiting("identity", "tests/identity/test"),
-    waiting("packaging", "deploy/packaging/test", "typescript-build", "python-env", "go-build"),
+    waiting(
+        "packaging",
+        "deploy/packaging/test",
+        "typescript-build",
+        "python-env",
+        "go-build",
+        system=("umoci", "ip", "unshare") if IS_LINUX else (),
+    ),
+    waiting("chart", "deploy/helm/check", system=("helm",)),
     waiting("adapters", "clients/python/test-adapters", "python-env", "adapters-env"),
     waiting(
         "audit",
