@@ -380,3 +380,4 @@ When you add an entry, add one line for it to the list where it belongs.
 - [4130](4130-packed-frames.md) Packed frames send what differs from a channel's last message, by whole fields. That beats zstd in bytes and CPU, and betrays no text.
 - [4110](4110-rows-are-on.md) Format 9 is the newest, only finalize raises a format, and a leader measures only what it has synced.
 - [4111](4111-two-real-builds.md) The previous release's source is kept for the upgrade's tests, and the image needs no daemon.
+- [4004](4004-a-message-carries-its-own-doubt.md) What a read since a time needs is in the message's own entry.

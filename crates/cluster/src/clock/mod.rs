@@ -162,6 +162,8 @@ pub struct Clock {
     follows_leap: bool,
     /// From this time on, the bounds have not moved towards wall clocks that were ahead.
     steady_since: LogTime,
+    /// The lowest offset that the earliest bound has had since then, while most wall clocks were ahead.
+    lowest_in_leap: Option<Micros>,
     /// The present or the last leap ahead of most wall clocks.
     leap_ahead: Option<LeapAhead>,
     /// The last time that most clocks were known to have reached.
@@ -303,6 +305,13 @@ impl Clock {
         if doubt > NEAR as u64 / 1_000 { doubt } else { 0 }
     }
 
+    /// The same for a message that is dated now. If this node's clock is ahead, its peers' wide bounds may hide that theirs are too.
+    #[inline]
+    pub fn doubt_of_dates(&self, time: LogTime, now: Instant) -> u64 {
+        let hidden = self.own_lag(time, now).min(self.walls.blur);
+        self.doubt(time, now).max(if hidden > NEAR as u64 / 1_000 { hidden } else { 0 })
+    }
+
     /// Measures this node's wall clock against its bounds, and works out whether most clocks have leapt. `members` counts the
     /// whole cluster. Says whether the next vote should wait for more of them: after a gap it lets the log's time jump, which
     /// ends whatever was due meanwhile. `hears_peer` says whether there could be a vote.
@@ -346,10 +355,15 @@ impl Clock {
         self.own_lag(time, now).clamp(lag, lag + self.walls.blur)
     }
 
-    /// The same for a message that is dated now. Clocks that are not heard may be ahead by any amount.
+    /// The same for a message that is dated now. Clocks that are not heard may be ahead by any amount. Those that have not answered
+    /// since this node's clock leapt may have leapt with it, and this node may not live to log that they have.
     #[inline]
     pub fn lag_of_dates(&self, time: LogTime, now: Instant) -> u64 {
-        if self.walls.has_majority() { self.possible_lag(time, now) } else { Lead::UNKNOWN }
+        if !self.walls.has_majority() {
+            return Lead::UNKNOWN;
+        }
+        let is_unanswered = self.leap.is_some() && !self.walls.has_called_roll();
+        self.possible_lag(time, now).max(if is_unanswered { self.own_lag(time, now) } else { 0 })
     }
 
     /// By how many milliseconds the log's `time` can be behind clocks that count as within their bounds. Wide bounds hide a leap,
@@ -921,18 +935,24 @@ impl Clock {
     fn note_step(&mut self, before: Option<Bounds>) {
         let now = self.own.at;
         let [from, to] = [before, self.bounds].map(|it| it.map_or(0, |it| time(it.at(now).least, now)));
-        let makes_up = |leap: u64| to > from + (leap / 2).max(NEAR as u64 / 1_000);
+        let makes_up = |from: LogTime, leap: u64| to > from + (leap / 2).max(NEAR as u64 / 1_000);
         // Peers have followed the leap first. Whatever this node has served since then was still on the old time.
         if let Some((before, leap)) = before.zip(self.leap_ahead)
             && self.leapt_to > self.steady_since
             && from <= leap.until + QUARANTINE.as_millis() as u64
-            && makes_up(leap.least)
+            && makes_up(from, leap.least)
         {
             let unserved = (now - before.updated_at - UNWATCHED).max(0);
             self.leapt_to = self.leapt_to.max(to.saturating_sub(unserved as u64 / 1_000));
         }
-        if self.steady_since == 0 || makes_up(self.walls.last_ahead) {
-            self.steady_since = to;
+        // Over slow links a small leap is made up in several steps.
+        if let Some(before) = before.filter(|_| self.walls.ahead != 0) {
+            let least = before.interval.least;
+            self.lowest_in_leap = Some(self.lowest_in_leap.map_or(least, |it| it.min(least)));
+        }
+        let lowest = self.lowest_in_leap.map_or(from, |it| from.min(time(it, now)));
+        if self.steady_since == 0 || makes_up(lowest, self.walls.last_ahead) {
+            (self.steady_since, self.lowest_in_leap) = (to, None);
         }
     }
 }

@@ -150,22 +150,29 @@ fn set_all_clocks(seed: u64) {
     story.assert_nothing_is_left_out();
 }
 
-/// The clocks are set by 700 ms, and round trips take 796 ms and then 1,800.
-const SET_WITHIN_A_ROUND_TRIP: u64 = 24;
-
-/// The later seeds each met a way to leave a message out (journal 4000).
+/// The later seeds each met a way to leave a message out (journals 4000 and 4004).
 #[test]
 fn a_read_since_a_time_leaves_nothing_out_after_all_clocks_were_set() {
-    (0..SET_WITHIN_A_ROUND_TRIP)
+    (0..24)
         .chain([51, 64, 82, 85, 95, 130, 149, 154, 156, 207, 215, 220, 265, 289, 337])
         .for_each(set_all_clocks);
 }
 
-/// A known issue.
 #[test]
-#[should_panic(expected = "is left out")]
-fn a_read_since_a_time_leaves_nothing_out_after_all_clocks_were_set_by_less_than_a_round_trip() {
-    set_all_clocks(SET_WITHIN_A_ROUND_TRIP);
+fn a_message_that_is_sent_as_all_clocks_are_set_is_found_after_its_leader_has_gone() {
+    [206, 293, 299, 445].into_iter().for_each(set_all_clocks);
+}
+
+#[test]
+fn a_read_since_a_time_leaves_nothing_out_after_all_clocks_were_set_by_about_a_round_trip() {
+    [24, 540].into_iter().for_each(set_all_clocks);
+}
+
+/// A known issue. Two of five nodes have round trips of 1.8 s, and three have rebooted since all clocks were set.
+#[test]
+#[should_panic(expected = "no read succeeds")]
+fn reads_succeed_over_very_slow_links_after_all_clocks_were_set() {
+    set_all_clocks(824);
 }
 
 #[test]

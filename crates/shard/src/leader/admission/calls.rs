@@ -514,7 +514,11 @@ impl Leading<'_> {
         }
         if has_messages {
             let (time, clock) = (self.cx.time(), &self.cx.view.clock);
-            self.cx.proposals.note_doubt(time, clock.doubt(time, now), clock.lag_of_dates(time, now));
+            self.cx.proposals.note_doubt(
+                time,
+                clock.doubt_of_dates(time, now),
+                clock.lag_of_dates(time, now),
+            );
         }
         self.cx.note_activity();
         Ok(())
