@@ -8,6 +8,7 @@ import json
 import re
 import socket
 from collections.abc import AsyncIterator
+from dataclasses import dataclass
 from typing import Any
 
 import uvicorn
@@ -17,6 +18,13 @@ from fastapi.responses import StreamingResponse
 Json = dict[str, Any]
 # In a response, this makes the model fall silent for good.
 HANG = object()
+
+
+@dataclass(frozen=True)
+class Limited:
+    """In the script, this stands for a 429. OpenAI's client heeds the header in milliseconds first."""
+
+    retry_after: str
 
 
 def call(id: str, name: str, **arguments: object) -> Json:
@@ -44,7 +52,7 @@ async def serving(app: FastAPI) -> AsyncIterator[str]:
 class StandIn:
     def __init__(self) -> None:
         # The next responses, each of which is a list of texts and calls.
-        self.script: list[list[Any]] = []
+        self.script: list[list[Any] | Limited] = []
         self.requests: list[Json] = []
         self.open_responses = 0
         # A request that has this text gets 400.
@@ -56,7 +64,9 @@ class StandIn:
         self.requests.append(await request.json())
         if self.refused and self.refused in json.dumps(self.requests[-1]):
             raise HTTPException(400)
-        events = {"responses": _responses, "chat/completions": _completions}[api](self.script.pop(0))
+        if isinstance(pieces := self.script.pop(0), Limited):
+            raise HTTPException(429, headers={"Retry-After": pieces.retry_after, "Retry-After-Ms": "1"})
+        events = {"responses": _responses, "chat/completions": _completions}[api](pieces)
 
         async def lines() -> AsyncIterator[str]:
             self.open_responses += 1

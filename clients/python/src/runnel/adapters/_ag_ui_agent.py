@@ -27,6 +27,7 @@ from ._langgraph import GraphRun
 from ._langgraph_remote import is_graph_state
 from ._langgraph_remote_media import with_media_after_results
 from ._langgraph_replies import at_most_once
+from ._rate_limits import postpone_if_limited
 from ._runs import Run
 
 Agent = Callable[[RunAgentInput], AsyncIterator[BaseEvent]]
@@ -146,9 +147,10 @@ class _Thread:
                 break
             except (Fail, Postpone):
                 raise
-            except Exception:
+            except Exception as error:
                 for part in reader.end():
                     yield part
+                postpone_if_limited(error, turn.attempt)
                 if self.resume or any(it["type"] != "ag_ui" for it in reader.parts) or not self._drop_media():
                     raise
                 has_given_failed_parts = bool(reader.parts)

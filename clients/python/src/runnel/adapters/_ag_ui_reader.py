@@ -16,6 +16,7 @@ from ..turns import Fail, Part, Turn
 from . import _parts
 from ._ag_ui_state import FIELDS, Json, State
 from ._messages import Messages
+from ._rate_limits import postpone_if_reported
 
 # In a run's own parts: the id of the agent's message. The answer's parts do not have it.
 MESSAGE = "message_id"
@@ -116,6 +117,7 @@ class Reader:
                 self._finish(_as_json(event).get("outcome") or {})
             case "RUN_ERROR":
                 self._add_usage(event)
+                postpone_if_reported(event.code, event.message, self._turn.attempt)
                 # Frameworks put their exceptions' text here, which readers are not to see.
                 raise RuntimeError(f"the agent has failed: {event.message}")
             case _ if kind in FIELDS:

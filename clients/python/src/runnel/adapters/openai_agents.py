@@ -57,6 +57,7 @@ from ..turns._states import decode
 from . import _content, _parts
 from ._early_results import EarlyResults
 from ._messages import Messages
+from ._rate_limits import postpone_if_limited
 from ._records import digest
 from ._runs import Run
 
@@ -385,11 +386,15 @@ class _Steps:
 
         async def ask() -> Any:
             nonlocal completed
-            async for event in _stream(model, args, options):
-                if event.type == "response.completed":
-                    completed = event
-                else:
-                    events.put_nowait(event)
+            try:
+                async for event in _stream(model, args, options):
+                    if event.type == "response.completed":
+                        completed = event
+                    else:
+                        events.put_nowait(event)
+            except Exception as error:
+                postpone_if_limited(error, turn.attempt)
+                raise
             if completed is None:
                 raise RuntimeError("the model's stream has ended without a response")
             if usage := completed.response.usage:
