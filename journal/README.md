@@ -381,3 +381,5 @@ When you add an entry, add one line for it to the list where it belongs.
 - [4110](4110-rows-are-on.md) Format 9 is the newest, only finalize raises a format, and a leader measures only what it has synced.
 - [4111](4111-two-real-builds.md) The previous release's source is kept for the upgrade's tests, and the image needs no daemon.
 - [4004](4004-a-message-carries-its-own-doubt.md) What a read since a time needs is in the message's own entry.
+- [4190](4190-the-ai-sdk-s-calls-are-steps.md) The AI SDK runs its own loop, a stored outcome overrules it, and a lasting 429 postpones the turn.
+- [4191](4191-use-chat-has-one-writer.md) `useChat`'s messages come from the stored turns, and Next.js hears of SIGTERM after the drain.

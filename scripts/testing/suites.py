@@ -118,6 +118,7 @@ SUITES = [
         system=NAMESPACES,
     ),
     waiting("ai-sdk", "examples/ai-sdk/test", "typescript-build"),
+    waiting("next", "examples/next-chat/test", "typescript-build", system=("chromium",)),
     waiting("monitoring", "deploy/monitoring/check", system=("promtool",)),
     computing("from-source", "deploy/packaging/test-source"),
     computing("doctests", f"{CARGO_TEST} --doc", "build"),

@@ -1,0 +1,45 @@
+/** What a model's error means for its turn. */
+
+import { DownloadError, InvalidDataContentError, RetryError, UnsupportedFunctionalityError } from "ai";
+
+import { Postpone } from "../turns/attempt.js";
+import { isObject } from "./content.js";
+
+/** The statuses with which a provider refuses a request's content. */
+const BAD_INPUT: unknown[] = [400, 404, 413, 415, 422];
+const FIRST_DELAY_MS = 2_000;
+const LONGEST_OWN_DELAY_MS = 60_000;
+const [SHORTEST_ASKED_DELAY_MS, LONGEST_ASKED_DELAY_MS] = [1_000, 3_600_000];
+
+/** The error and its causes. The SDK wraps an error that it has retried, and a gateway its provider's. */
+function causesOf(error: unknown): Record<string, unknown>[] {
+  const causes: Record<string, unknown>[] = [];
+  for (let it = error; isObject(it) && !causes.includes(it);) {
+    causes.push(it);
+    it = RetryError.isInstance(it) ? it.lastError : it.cause;
+  }
+  return causes;
+}
+
+/** Whether an image or a file in the prompt may be why the request has failed. */
+export function isRefusal(error: unknown): boolean {
+  const kinds = [DownloadError, InvalidDataContentError, UnsupportedFunctionalityError];
+  return causesOf(error).some(
+    (it) => BAD_INPUT.includes(it.statusCode) || kinds.some((kind) => kind.isInstance(it)),
+  );
+}
+
+/** A rate limit that has outlasted the SDK's retries postpones the turn, for as long as `Retry-After` says. */
+export function postponementFor(error: unknown, attempt: number): Postpone | undefined {
+  // An image's host may refuse its download with 429 too.
+  const limits = causesOf(error).filter((it) => it.statusCode === 429 && !DownloadError.isInstance(it));
+  if (!limits.length) return undefined;
+  const headers = limits.map((it) => it.responseHeaders).find(isObject);
+  const after = String(headers?.["retry-after"]);
+  const asked = /^\d+(\.\d+)?$/.test(after) ? Number(after) * 1_000 : Date.parse(after) - Date.now();
+  const delay = Number.isNaN(asked)
+    ? Math.min(FIRST_DELAY_MS * 2 ** (attempt - 1), LONGEST_OWN_DELAY_MS)
+    : Math.min(Math.max(asked, SHORTEST_ASKED_DELAY_MS), LONGEST_ASKED_DELAY_MS);
+  // The turns that one limit has postponed must not all return together.
+  return new Postpone(Math.ceil(delay * (1 + Math.random() / 4)));
+}

@@ -1,0 +1,157 @@
+/** The AI SDK's `useChat` on a conversation of turns, as `runnel-client/ai-sdk/react`. */
+
+import { Chat, type UseChatHelpers, useChat } from "@ai-sdk/react";
+import type { ChatInit, ChatTransport, UIMessage } from "ai";
+import { useEffect, useMemo, useRef } from "react";
+
+import { type Conversation, type ConversationOptions, HttpError, type TurnState } from "../turns/browser.js";
+import { isObject } from "./content.js";
+import { approvalIdOf } from "./messages.js";
+import { TOOL_REQUEST } from "./parts.js";
+import { Transport } from "./transport.js";
+
+export type { AnswerMetadata } from "./messages.js";
+
+export interface RunnelChatOptions<Message extends UIMessage = UIMessage>
+  extends
+    Pick<ChatInit<Message>, "onError" | "onFinish" | "onToolCall" | "generateId">,
+    Pick<ConversationOptions, "last" | "storage" | "fetch"> {}
+
+/** A `Chat` whose messages are always the latest branch of a stored conversation. Give it to `useChat({ chat })`. */
+export class RunnelChat<Message extends UIMessage = UIMessage> extends Chat<Message> {
+  readonly #transport: Transport;
+  readonly #options: RunnelChatOptions<Message>;
+  /** The outputs of this page's tools, by `keyOf`. A turn asks for one at a time, and they may be given earlier. */
+  readonly #outputs = new Map<string, object>();
+  /** The calls that `onToolCall` has been given, by `keyOf`. */
+  readonly #announced = new Set<string>();
+
+  /** @param url The conversation's address, such as `/api/chat/42`. */
+  constructor(url: string, options: RunnelChatOptions<Message> = {}) {
+    const { last, storage, fetch, generateId, onError, onFinish } = options;
+    const transport = new Transport(url, { last, storage, fetch }, () => this.#show());
+    super({
+      ...{ id: url, generateId, onError },
+      transport: transport as ChatTransport<Message>,
+      onFinish: (event) => {
+        const answer = this.lastMessage?.role === "assistant" ? this.lastMessage : event.message;
+        // The request is over only once this has returned.
+        queueMicrotask(() => this.#show());
+        if (transport.isOpen) onFinish?.({ ...event, message: answer });
+      },
+    });
+    [this.#transport, this.#options] = [transport, options];
+
+    const abort = this.stop;
+    this.stop = async () => {
+      const stopping = transport.stop().catch((error) => this.#fail(error));
+      transport.dropStreams();
+      await Promise.all([stopping, abort()]);
+    };
+    this.dispose = async () => {
+      transport.close();
+      transport.dropStreams();
+      await abort();
+    };
+    this.addToolApprovalResponse = async ({ id, approved, reason }) => {
+      const turn = this.conversation.turns.find((it) => approvalIdOf(it) === id);
+      if (turn) await this.#reply(turn, { approved, reason });
+      else this.#fail(new HttpError(409, "the call is not waiting for approval"));
+    };
+    this.addToolOutput = this.addToolResult = async ({ toolCallId, state, output, errorText }) => {
+      const turn = this.conversation.current;
+      if (turn)
+        this.#outputs.set(keyOf(turn, toolCallId), state === "output-error" ? { errorText } : { output });
+      this.#show();
+    };
+  }
+
+  /** The stored turns of all branches, and the state of the connection. */
+  get conversation(): Conversation {
+    return this.#transport.conversation;
+  }
+
+  /** Loads the conversation and follows it, until `dispose` or a refusal, such as a 403. This stops no answer. */
+  open(): void {
+    if (this.#transport.refusal) {
+      this.#transport.close();
+      this.clearError();
+    }
+    void this.#transport.conversation;
+  }
+
+  /** The only writer of the messages, apart from the SDK's own change as it sends one. */
+  #show(): void {
+    const transport = this.#transport;
+    if (!transport.isOpen) return;
+    this.messages = transport.messages() as Message[];
+    transport.endStreams();
+    transport.stopHiddenWait();
+    const isIdle = this.status === "ready" || this.status === "error";
+    if (isIdle && transport.refusal && this.error !== transport.refusal) this.#fail(transport.refusal);
+    if (transport.isFollowing) {
+      const hasText = this.lastMessage?.role === "assistant" && this.lastMessage.parts.length > 0;
+      this.setStatus({ status: hasText ? "streaming" : "submitted" });
+    } else if (isIdle && transport.isBehind) {
+      void this.resumeStream();
+    }
+    this.#serveToolRequest();
+  }
+
+  #serveToolRequest(): void {
+    const turn = this.conversation.current;
+    const request = turn?.wait?.prompt;
+    if (!turn || !isObject(request) || request.type !== TOOL_REQUEST) return;
+    const key = keyOf(turn, request.id);
+    const [output, isNew] = [this.#outputs.get(key), !this.#announced.has(key)];
+    this.#outputs.delete(key);
+    this.#announced.add(key);
+    if (output) return void this.#reply(turn, output);
+    if (!isNew || this.conversation.pendingReply(turn) !== undefined) return;
+    const toolCall = { toolCallId: request.id, toolName: request.name, input: request.arguments };
+    Promise.resolve()
+      .then(() => this.#options.onToolCall?.({ toolCall } as never))
+      .catch((error) => this.#fail(error));
+  }
+
+  async #reply(turn: TurnState, value: object): Promise<void> {
+    await this.conversation.reply(turn, value).catch((error) => this.#fail(error));
+  }
+
+  #fail(error: unknown): void {
+    this.setStatus({ status: "error", error: error as Error });
+    this.#options.onError?.(error as Error);
+  }
+}
+
+function keyOf({ cursor }: TurnState, toolCallId: unknown): string {
+  return `${cursor} ${toolCallId}`;
+}
+
+/**
+ * `useChat` for the conversation at this address. It loads the stored messages, and shows what other tabs send.
+ * Leaving the page stops no answer. `stop` does, on whichever server it runs.
+ */
+export function useRunnelChat<Message extends UIMessage = UIMessage>(
+  url: string,
+  options: RunnelChatOptions<Message> & { throttle?: number } = {},
+): UseChatHelpers<Message> & { chat: RunnelChat<Message> } {
+  const latest = useRef(options);
+  useEffect(() => void (latest.current = options));
+  const chat = useMemo(
+    () =>
+      new RunnelChat<Message>(url, {
+        ...options,
+        fetch: (address, init) => (latest.current.fetch ?? fetch)(address, init),
+        onError: (error) => latest.current.onError?.(error),
+        onFinish: (event) => latest.current.onFinish?.(event),
+        onToolCall: (event) => latest.current.onToolCall?.(event),
+      }),
+    [url],
+  );
+  useEffect(() => {
+    chat.open();
+    return () => void chat.dispose();
+  }, [chat]);
+  return { ...useChat({ chat, throttle: options.throttle }), chat };
+}

@@ -1,0 +1,115 @@
+/** Makes each response of a model a step, and plays a stored one back in place of the model. */
+
+import { type LanguageModel, type LanguageModelMiddleware, gateway, wrapLanguageModel } from "ai";
+
+import type { Turn } from "../turns/attempt.js";
+import type { Calls } from "./calls.js";
+import { revived, storable } from "./files.js";
+
+type Response = Awaited<ReturnType<NonNullable<LanguageModelMiddleware["wrapStream"]>>>;
+type Chunk = Response["stream"] extends ReadableStream<infer Each> ? Each : never;
+
+/** These say nothing that the rest of a whole response does not. */
+const UNSTORED = ["stream-start", "raw", "ping", "tool-input-start", "tool-input-delta", "tool-input-end"];
+
+/** The responses of one run, which are numbered in their order. */
+export class Responses {
+  #count = 0;
+
+  constructor(
+    private readonly turn: Turn,
+    private readonly run: string,
+    private readonly calls: Calls,
+  ) {}
+
+  stepped(model: LanguageModel): LanguageModel {
+    const provider = globalThis.AI_SDK_DEFAULT_PROVIDER ?? gateway;
+    return wrapLanguageModel({
+      model: typeof model === "string" ? provider.languageModel(model) : model,
+      middleware: { wrapStream: ({ doStream }) => this.#respond(doStream) },
+    });
+  }
+
+  /** The SDK runs a response's tools at its `finish`, so that chunk is held back until the response is stored. */
+  #respond(ask: () => PromiseLike<Response>): Promise<Response> {
+    return new Promise((resolve, reject) => {
+      let [reader, isLive]: [ReadableStreamDefaultController<Chunk> | undefined, boolean] = [
+        undefined,
+        false,
+      ];
+      const stream = new ReadableStream<Chunk>({
+        start: (controller) => void (reader = controller),
+        cancel: () => (reader = undefined),
+      });
+      const record = async () => {
+        const response = await ask();
+        isLive = true;
+        resolve({ ...response, stream });
+        return this.#record(response.stream, (chunk) => reader?.enqueue(chunk));
+      };
+      this.turn.step(`${this.run}/model-${this.#count + 1}`, record).then(
+        (chunks) => {
+          this.#count++;
+          for (const chunk of chunks) {
+            if (chunk.type === "tool-call") this.calls.add(chunk.toolCallId);
+            if (!isLive || chunk.type === "finish") reader?.enqueue(playedBack(chunk));
+          }
+          reader?.close();
+          resolve({ stream });
+        },
+        // The SDK repeats a request that is rejected, if its error allows that.
+        (error) => (isLive ? reader?.error(error) : reject(error)),
+      );
+    });
+  }
+
+  async #record(stream: ReadableStream<Chunk>, passOn: (chunk: Chunk) => void): Promise<Chunk[]> {
+    const [chunks, ids] = [[] as Chunk[], new Set<string>()];
+    for await (let chunk of stream) {
+      if (chunk.type === "error") throw chunk.error;
+      if (chunk.type === "tool-call" && !chunk.providerExecuted) {
+        // Some models reuse their ids, even within a response.
+        let toolCallId = chunk.toolCallId;
+        for (let copy = 2; ids.has(toolCallId) || this.calls.has(toolCallId); copy++)
+          toolCallId = `${chunk.toolCallId}-${copy}`;
+        ids.add(toolCallId);
+        chunk = { ...chunk, toolCallId };
+      }
+      if (chunk.type === "finish") this.turn.addUsage(usageOf(chunk));
+      else passOn(chunk);
+      if (!UNSTORED.includes(chunk.type)) append(chunks, chunk);
+    }
+    if (!chunks.some(({ type }) => type === "finish"))
+      throw new Error("the model's stream has ended without a response");
+    return chunks;
+  }
+}
+
+function usageOf({
+  usage: { inputTokens, outputTokens },
+}: Chunk & { type: "finish" }): Record<string, number> {
+  return {
+    input_tokens: inputTokens.total ?? 0,
+    output_tokens: outputTokens.total ?? 0,
+    // Providers price these apart. They are part of the two totals.
+    ...(inputTokens.cacheRead && { cache_read_tokens: inputTokens.cacheRead }),
+    ...(inputTokens.cacheWrite && { cache_write_tokens: inputTokens.cacheWrite }),
+    ...(outputTokens.reasoning && { reasoning_tokens: outputTokens.reasoning }),
+  };
+}
+
+/** Merges deltas, since a step's result is bounded. */
+function append(chunks: Chunk[], chunk: Chunk): void {
+  const last = chunks.at(-1);
+  if ("delta" in chunk && last?.type === chunk.type && last.id === chunk.id) {
+    const providerMetadata = chunk.providerMetadata ?? last.providerMetadata;
+    chunks[chunks.length - 1] = { ...chunk, delta: last.delta + chunk.delta, providerMetadata };
+  } else {
+    chunks.push(storable(chunk));
+  }
+}
+
+function playedBack(chunk: Chunk): Chunk {
+  const timestamp = chunk.type === "response-metadata" && chunk.timestamp;
+  return timestamp ? { ...chunk, timestamp: new Date(timestamp) } : revived(chunk);
+}

@@ -1,0 +1,399 @@
+/** `run` of `runnel-client/ai-sdk`, with the real SDK and a real provider's package. */
+
+import { deepEqual, equal, match, ok } from "node:assert/strict";
+import { after, test } from "node:test";
+
+import { type ToolSet, hasToolCall, tool } from "ai";
+import { MockLanguageModelV4, convertArrayToReadableStream } from "ai/test";
+import { z } from "zod";
+
+import { run } from "../dist/ai-sdk/index.js";
+import { LocalCluster } from "../dist/testing.js";
+import { Fail, Postpone } from "../dist/turns/index.js";
+import { NEVER, type Said, Stage, questionIn } from "./ai-sdk-stage.js";
+import { PATIENCE_MS, PROGRAM, until } from "./cluster.js";
+
+const cluster = await LocalCluster.start({ program: PROGRAM, timeout: 2 * PATIENCE_MS });
+after(() => cluster.stop());
+
+const ANY = z.object({});
+const IMAGE = { type: "image", source: { type: "data", mimeType: "image/png", value: "iVBORw0KGgo=" } };
+const resultsIn = (prompt: Said[]) => prompt.filter(({ role }) => role === "tool").map((it) => it.content);
+const hasImage = (prompt: Said[]) => JSON.stringify(prompt).includes("data:image/png;base64,iVBORw0KGgo=");
+const isAfterTools = (prompt: Said[]) => prompt.at(-1)!.role === "tool";
+
+/** A tool that notes its name in `runs`. */
+function noting(runs: string[], name: string, more = {}) {
+  return tool({ inputSchema: ANY, execute: async () => (runs.push(name), `secret of ${name}`), ...more });
+}
+
+async function replyTo(stage: Stage, value: unknown): Promise<unknown> {
+  const { id, wait } = await stage.reaches("c", "waiting");
+  await stage.turns.reply("c", id, value, { name: wait!.name });
+  return wait!.prompt;
+}
+
+test("an approval and a death repeat no stored response or tool, and usage counts each once", async (t) => {
+  const runs: string[] = [];
+  const stage: Stage = await Stage.open(t, cluster.servers, (prompt) => {
+    if (!isAfterTools(prompt)) return ["Let me see.", { call: "look" }];
+    if (resultsIn(prompt).length === 1) return [{ call: "refund" }];
+    return stage.prompts.length === 3 ? ["Cut", NEVER] : ["Do", "ne."];
+  });
+  const tools = { look: noting(runs, "look"), refund: noting(runs, "refund") };
+  const start = () =>
+    stage.serve((turn) =>
+      run(turn, { model: stage.model, tools, toolApproval: { refund: "user-approval" } }),
+    );
+  const first = await start();
+  await stage.turns.send("c", "Refund it");
+  deepEqual(await replyTo(stage, true), { type: "tool_call", id: "call_0-2", name: "refund", arguments: {} });
+  await until(async () => (await stage.turns.read("c"))[0]!.text.endsWith("Cut"));
+  await first.kill();
+  await start();
+
+  const turn = await stage.reaches("c", "completed");
+  equal(turn.text, "Let me see.\n\nDone.");
+  deepEqual(runs, ["look", "refund"]);
+  equal(stage.prompts.length, 4);
+  deepEqual(stage.prompts[3], stage.prompts[2]);
+  deepEqual(resultsIn(stage.prompts[3]!), ["secret of look", "secret of refund"]);
+  deepEqual(turn.usage, { input_tokens: 30, output_tokens: 3 });
+  ok(!JSON.stringify(turn).includes("secret"));
+});
+
+test("a deploy may drop a tool, or change its schema or policy, while a turn waits", async (t) => {
+  const runs: string[] = [];
+  const stage = await Stage.open(t, cluster.servers, (prompt) =>
+    isAfterTools(prompt) || questionIn(prompt) === "Thanks"
+      ? ["Done."]
+      : ["dropped", "reshaped", "guarded", "forbidden", "freed"].map((call) => ({ call })),
+  );
+  const before: ToolSet = { freed: noting(runs, "freed", { needsApproval: true }) };
+  for (const name of ["dropped", "reshaped", "guarded", "forbidden"]) before[name] = noting(runs, name);
+  const old = await stage.serve((turn) => run(turn, { model: stage.model, tools: before }));
+  await stage.turns.send("c", "Go");
+  await stage.reaches("c", "waiting");
+  await old.handOver();
+  const tools = {
+    reshaped: noting(runs, "reshaped", { inputSchema: z.object({ added: z.number() }) }),
+    guarded: noting(runs, "guarded", { needsApproval: true }),
+    forbidden: noting(runs, "forbidden"),
+    freed: noting(runs, "freed"),
+  };
+  await stage.serve((turn) =>
+    run(turn, { model: stage.model, tools, toolApproval: { forbidden: "denied" } }),
+  );
+  await replyTo(stage, { approved: false, reason: "Not today." });
+  await stage.reaches("c", "completed");
+  await stage.turns.send("c", "Thanks");
+  await stage.reaches("c", "completed");
+
+  deepEqual(runs.sort(), ["dropped", "forbidden", "guarded", "reshaped"]);
+  const results = [...runs.map((name) => `secret of ${name}`), "Not today."].sort();
+  for (const prompt of stage.prompts.slice(1)) deepEqual(resultsIn(prompt).sort(), results);
+  equal(stage.prompts.length, 3);
+});
+
+test("an approved call of a tool that has been dropped since tells the model so", async (t) => {
+  const stage = await Stage.open(t, cluster.servers, (it) =>
+    isAfterTools(it) ? ["Sorry."] : [{ call: "pay" }],
+  );
+  const tools = { pay: noting([], "pay", { needsApproval: true }) };
+  const old = await stage.serve((turn) => run(turn, { model: stage.model, tools }));
+  await stage.turns.send("c", "Go");
+  await stage.reaches("c", "waiting");
+  await old.handOver();
+  await stage.serve((turn) => run(turn, { model: stage.model }));
+  await replyTo(stage, true);
+  equal((await stage.reaches("c", "completed")).text, "Sorry.");
+  match(`${resultsIn(stage.prompts[1]!)}`, /unavailable tool 'pay'/);
+});
+
+test("a tool's error is stored, a timeout denies, and readers see only the named tools' results", async (t) => {
+  const runs: string[] = [];
+  const stage = await Stage.open(t, cluster.servers, (prompt) =>
+    isAfterTools(prompt) ? ["Done."] : ["broken", "chart", "pay"].map((call) => ({ call })),
+  );
+  const tools = {
+    broken: tool({
+      inputSchema: ANY,
+      execute: async (): Promise<string> => {
+        runs.push("broken");
+        throw new Error("secret password");
+      },
+    }),
+    chart: tool({
+      inputSchema: ANY,
+      async *execute() {
+        yield { at: new Date(0), points: [] as number[] };
+        yield { at: new Date(0), points: [1, 2] };
+      },
+      toModelOutput: ({ output }) => ({ type: "text", value: `secret of ${output.at.getUTCFullYear()}` }),
+    }),
+    pay: noting(runs, "pay", { needsApproval: true }),
+  };
+  await stage.serve((turn) =>
+    run(turn, { model: stage.model, tools, showResults: ["chart"], approvalTimeout: 1 }),
+  );
+  await stage.turns.send("c", "Go");
+  const turn = await stage.reaches("c", "completed");
+
+  deepEqual(runs, ["broken"]);
+  deepEqual(resultsIn(stage.prompts[1]!).slice(0, 2), ["Error: secret password", "secret of 1970"]);
+  const results = turn.parts.filter(({ type }) => type === "tool_result");
+  deepEqual(results.map(({ id, state, shown }) => [id, state, shown]).sort(), [
+    ["call_0", "output-error", undefined],
+    ["call_1", "output-available", { at: "1970-01-01T00:00:00.000Z", points: [1, 2] }],
+    ["call_2", "output-denied", undefined],
+  ]);
+  ok(!JSON.stringify(turn).includes("secret"));
+});
+
+test("a tool may postpone or fail its turn, and the tool beside it is not repeated", async (t) => {
+  const runs: string[] = [];
+  const stage = await Stage.open(t, cluster.servers, () => [{ call: "picky" }, { call: "slow" }]);
+  await stage.serve((turn) => {
+    const picky = async (): Promise<string> => {
+      runs.push("picky");
+      throw turn.attempt === 1 ? new Postpone(1) : new Fail("No credit.", "no_credit");
+    };
+    const slow = async () => (await until(() => runs.includes("picky")), runs.push("slow"));
+    const tools = {
+      picky: tool({ inputSchema: ANY, execute: picky }),
+      slow: tool({ inputSchema: ANY, execute: slow }),
+    };
+    return run(turn, { model: stage.model, tools });
+  });
+  await stage.turns.send("c", "Go");
+  deepEqual((await stage.reaches("c", "failed")).error, { code: "no_credit", message: "No credit." });
+  deepEqual(runs, ["picky", "slow", "picky"]);
+  equal(stage.prompts.length, 1);
+});
+
+test("a lasting 429 postpones the turn for its Retry-After, and a passing one does not", async (t) => {
+  const runs: string[] = [];
+  let refusals = 1;
+  const stage = await Stage.open(t, cluster.servers, (prompt) => {
+    if (!isAfterTools(prompt)) return [{ call: "look" }];
+    const after = questionIn(prompt) === "Long" ? "3000" : "0";
+    return refusals-- > 0
+      ? { status: 429, headers: { "retry-after": after, "retry-after-ms": "1" } }
+      : ["Done."];
+  });
+  await stage.serve((turn) => run(turn, { model: stage.model, tools: { look: noting(runs, "look") } }));
+  await stage.turns.send("c", "Passing");
+  equal((await stage.reaches("c", "completed")).attempt, 1);
+
+  refusals = 3;
+  await stage.turns.send("c", "Lasting");
+  const { attempt, text, usage } = await stage.reaches("c", "completed");
+  deepEqual([attempt, text, usage.input_tokens, runs.length], [2, "Done.", 20, 2]);
+
+  refusals = 3;
+  await stage.turns.send("c", "Long");
+  const postponed = await stage.reaches("c", "postponed");
+  ok(postponed.until! - postponed.created_at >= 3_000_000);
+  deepEqual(stage.errors, []);
+});
+
+test("an image reaches the model as an image, and one that it refuses fails no later turn", async (t) => {
+  let takesImages = true;
+  const stage = await Stage.open(t, cluster.servers, (prompt) => {
+    if (hasImage(prompt) && !takesImages) return { status: 400 };
+    return questionIn(prompt) === "Look" && !isAfterTools(prompt) ? [{ call: "look" }] : ["Fine."];
+  });
+  const runs: string[] = [];
+  const look = tool({ inputSchema: ANY, execute: async () => ((takesImages = false), runs.push("look")) });
+  await stage.serve((turn) => run(turn, { model: stage.model, tools: { look } }));
+  t.mock.method(console, "warn", () => {});
+  const ask = async (content: unknown, status: "completed" | "failed") => {
+    const from = stage.prompts.length;
+    await stage.turns.send("c", content);
+    await stage.reaches("c", status);
+    return stage.prompts.slice(from).map(hasImage);
+  };
+  deepEqual(await ask([{ type: "text", text: "What is this?" }, IMAGE], "completed"), [true]);
+  deepEqual((stage.prompts[0]![0]!.content as object[])[1], {
+    type: "image_url",
+    image_url: { url: "data:image/png;base64,iVBORw0KGgo=" },
+  });
+  deepEqual(await ask("Look", "completed"), [true, true, false]);
+  deepEqual(runs, ["look"]);
+  deepEqual(await ask([IMAGE], "failed"), [true, true]);
+  deepEqual(await ask("Hello", "completed"), [true, false]);
+  match(JSON.stringify(stage.prompts.at(-1)), /The image is left out/);
+});
+
+test("no content fails a later turn", async (t) => {
+  const stage = await Stage.open(t, cluster.servers, (prompt) =>
+    prompt.some(({ content }) => content === "") ? { status: 400 } : ["Fine."],
+  );
+  let isGone = false;
+  // This stands for the SDK's own download, so that nothing leaves the machine.
+  const experimental_download = async (files: { url: URL }[]) => {
+    const { DownloadError } = await import("ai");
+    const url = files.find(({ url }) => url.protocol === "https:")?.url.href;
+    if (url && isGone) throw new DownloadError({ url, statusCode: 403, statusText: "Expired" });
+    return files.map(({ url }) =>
+      url.protocol === "data:" ? null : { data: new Uint8Array(8), mediaType: "image/png" },
+    );
+  };
+  await stage.serve((turn) => run(turn, { model: stage.model, experimental_download }));
+  t.mock.method(console, "warn", () => {});
+  const link = (value: string) => [{ type: "image", source: { type: "url", value, mimeType: "image/png" } }];
+  await stage.turns.send("c", link("https://files.test/signed.png"));
+  await stage.reaches("c", "completed");
+  isGone = true;
+  const archive = { type: "document", source: { type: "data", mimeType: "application/zip", value: "AAAA" } };
+  await stage.turns.send("c", [archive]);
+  await stage.reaches("c", "failed");
+  for (const content of [
+    "",
+    [],
+    null,
+    7,
+    { a: 1 },
+    [null, { type: "text" }],
+    link("http://"),
+    link("no"),
+    "Hi",
+  ]) {
+    await stage.turns.send("c", content);
+    equal((await stage.reaches("c", "completed")).text, "Fine.");
+  }
+});
+
+test("a stop ends the model's request, and the model sees only its branch, without the stopped call", async (t) => {
+  const stage = await Stage.open(t, cluster.servers, (prompt) => {
+    const question = questionIn(prompt);
+    return { Hang: ["Half", NEVER], Pay: [{ call: "pay" }] }[question] ?? [`Re ${question}`];
+  });
+  const tools = { pay: noting([], "pay", { needsApproval: true }) };
+  await stage.serve((turn) => run(turn, { model: stage.model, tools, instructions: "Be brief." }));
+  await stage.turns.send("c", "Hang");
+  await until(async () => (await stage.turns.read("c"))[0]!.text === "Half");
+  await stage.turns.stop("c");
+  await until(() => !stage.openResponses);
+  const pay = await stage.turns.send("c", "Pay");
+  await stage.reaches("c", "waiting");
+  await stage.turns.stop("c");
+  await stage.turns.send("c", "Typo");
+  await stage.reaches("c", "completed");
+  await stage.turns.send("c", "Edit", { parent: pay });
+  await stage.reaches("c", "completed");
+  deepEqual(
+    stage.prompts.at(-1)!.map(({ role, content }) => `${role}: ${content}`),
+    ["system: Be brief.", "user: Hang", "assistant: Half", "user: Pay", "user: Edit"],
+  );
+  deepEqual(stage.errors, []);
+});
+
+test("the SDK's options apply, and two runs in a turn need names", async (t) => {
+  const stage = await Stage.open(t, cluster.servers, () => [
+    { call: "look" },
+    { call: "look", id: "call_0b" },
+  ]);
+  const runs: string[] = [];
+  const options = {
+    model: stage.model,
+    tools: { look: noting(runs, "look") },
+    stopWhen: hasToolCall("look"),
+  };
+  await stage.serve(async function* (turn) {
+    yield* run(turn, { ...options, prepareStep: () => ({ instructions: "Prepared." }) });
+    yield* run(turn, { ...options, name: "second" });
+    yield* run(turn, options);
+  });
+  await stage.turns.send("c", "Go");
+  await stage.reaches("c", "failed");
+  deepEqual([runs.length, stage.prompts.length, stage.prompts[0]![0]!.content], [4, 2, "Prepared."]);
+  match(`${stage.errors}`, /give each its own name/);
+});
+
+test("an unknown tool, bad input and a policy's denial are results that the model gets", async (t) => {
+  const stage = await Stage.open(t, cluster.servers, (prompt) =>
+    isAfterTools(prompt) ? ["Sorry."] : ["unknown", "strict", "forbidden"].map((call) => ({ call })),
+  );
+  const runs: string[] = [];
+  const tools = {
+    strict: noting(runs, "strict", { inputSchema: z.object({ order: z.number() }) }),
+    forbidden: noting(runs, "forbidden"),
+  };
+  const toolApproval = { forbidden: { type: "denied", reason: "Never." } } as const;
+  await stage.serve((turn) => run(turn, { model: stage.model, tools, toolApproval }));
+  await stage.turns.send("c", "Go");
+  const { parts } = await stage.reaches("c", "completed");
+  deepEqual(
+    parts.flatMap(({ state }) => state ?? []),
+    ["output-error", "output-error", "output-denied"],
+  );
+  match(resultsIn(stage.prompts[1]!).join("|"), /unavailable tool.*\|.*Invalid input.*\|Never/s);
+  deepEqual(runs, []);
+});
+
+test("reasoning, sources, files and a provider's own tools are played back, and a tool's image is an image", async (t) => {
+  const stage = await Stage.open(t, cluster.servers, () => []);
+  const finish = {
+    type: "finish",
+    finishReason: { unified: "stop", raw: "stop" },
+    usage: {
+      inputTokens: { total: 9, noCache: 2, cacheRead: 7, cacheWrite: undefined },
+      outputTokens: { total: 4, text: 1, reasoning: 3 },
+    },
+  } as const;
+  const bytes = { type: "data", data: Uint8Array.of(1, 2, 3) } as const;
+  const model: MockLanguageModelV4 = new MockLanguageModelV4({
+    doStream: async () => ({
+      stream: convertArrayToReadableStream(
+        model.doStreamCalls.length > 1
+          ? [finish]
+          : [
+              { type: "response-metadata", timestamp: new Date(0) },
+              { type: "reasoning-start", id: "r" },
+              { type: "reasoning-delta", id: "r", delta: "Hm" },
+              { type: "reasoning-delta", id: "r", delta: "m", providerMetadata: { p: { signature: "s" } } },
+              { type: "reasoning-end", id: "r" },
+              {
+                type: "tool-call",
+                toolCallId: "w",
+                toolName: "web",
+                input: "{}",
+                providerExecuted: true,
+                dynamic: true,
+              },
+              { type: "tool-result", toolCallId: "w", toolName: "web", result: "secret page", dynamic: true },
+              { type: "source", sourceType: "url", id: "s", url: "https://source.test/" },
+              { type: "file", mediaType: "image/png", data: bytes },
+              { type: "tool-call", toolCallId: "c", toolName: "camera", input: "{}" },
+              finish,
+            ],
+      ),
+    }),
+  });
+  const photo = { type: "file", mediaType: "image/png", data: bytes } as const;
+  const toModelOutput = () => ({ type: "content", value: [photo] });
+  const tools = { camera: noting([], "camera", { needsApproval: true, toModelOutput }) };
+  await stage.serve((turn) => run(turn, { model, tools }));
+  await stage.turns.send("c", "Go");
+  await replyTo(stage, true);
+  const { parts, usage } = await stage.reaches("c", "completed");
+  await stage.turns.send("c", "Again");
+  await stage.reaches("c", "completed");
+
+  deepEqual(
+    parts.filter(({ type }) => !type.startsWith("tool")),
+    [
+      { type: "reasoning", text: "Hmm" },
+      { type: "source-url", sourceId: "s", url: "https://source.test/" },
+      { type: "file", mediaType: "image/png", url: "data:image/png;base64,AQID" },
+    ],
+  );
+  ok(!JSON.stringify(parts).includes("secret"));
+  deepEqual(usage, { input_tokens: 18, output_tokens: 8, cache_read_tokens: 14, reasoning_tokens: 6 });
+  const prompts = model.doStreamCalls.map(({ prompt }) => JSON.stringify(prompt));
+  equal(prompts.length, 3);
+  match(prompts[1]!, /"signature":"s".*secret page/);
+  for (const prompt of prompts.slice(1))
+    match(prompt, /"type":"content".*"data":{"type":"data","data":"AQID"}/);
+});

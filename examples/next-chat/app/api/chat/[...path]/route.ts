@@ -1,0 +1,3 @@
+import { routes } from "runnel-client/next";
+
+export const { GET, POST } = routes({ prefix: "/api/chat", authorize: "everybody" });
