@@ -1,7 +1,8 @@
 """Records what a release's libraries store, as the folder of a single node. `test_stored.py` opens it.
 
 Run it with that release's program in $RUNNEL, and its library in $PYTHONPATH: `stored_node.py COMMIT`.
-The test expects a reboot in between, so record in a mount namespace with another /proc/sys/kernel/random/boot_id.
+The test expects a reboot in between, so record in a mount namespace with another
+/proc/sys/kernel/random/boot_id.
 """
 
 from __future__ import annotations
