@@ -35,4 +35,4 @@ Reads had a rule for this, in a helper that the two callers of `Measure` did not
 Every seed takes another course with rows. Seed 22000001 no longer read early, and 6000022000001 did in its place. A seed that is pinned for its story proves less after each such change, so the fix above has a unit test and a mutant.
 
 `tests/processes/rows.rs` crosses rows on real nodes with erasure while a handle is bound, a split, a transfer, repair, both kinds of backup, a salvage, a bucket, rights, a quota of stored bytes and losses of power.
-It found nothing more. Each test sends until the nodes' counter shows that a whole burst was logged as rows.
+It found nothing more. Each test sends until the nodes' counter shows that a whole burst and an append were logged as rows.

@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use futures_util::future::try_join_all;
 use runnel_auth::Quota;
 use runnel_bench::cluster::disk;
-use runnel_client::{Bytes, Client, Code, NodeId, Position};
+use runnel_client::{Append, Bytes, Client, Code, NodeId, Position, wire};
 
 use crate::harness::backups::back_up;
 use crate::harness::bucket::{BUCKET, Bucket};
@@ -27,16 +27,21 @@ impl Stream {
         Stream { name: name.into(), sent: Vec::new() }
     }
 
-    /// Sends bursts until a whole one has been logged as rows, and gives the last body. Nothing else may be streaming.
-    async fn write(&mut self, cluster: &Cluster, client: &Client) -> Bytes {
-        let is_all_rows = async || {
+    /// Makes a burst of sends and an append of two messages, until all of those have been logged as rows. Nothing else may be streaming.
+    async fn write(&mut self, cluster: &Cluster, client: &Client) {
+        let are_all_rows = async || {
             let (before, bodies) = (cluster.total("rows").await, [(); BURST].map(|()| random_body(24)));
             let sends = bodies.clone().map(|body| client.send(self.name.as_str(), body));
             self.sent.extend(try_join_all(sends).await.unwrap().into_iter().zip(bodies));
-            cluster.total("rows").await >= before + BURST as u64
+
+            let bodies = [(); 2].map(|()| random_body(24));
+            let messages = bodies.clone().map(|body| wire::Send { body, headers: Vec::new() }).into();
+            let appended = client.append(self.name.as_str(), Append { messages, ..Append::default() }).await;
+            let end = appended.unwrap().end.unwrap();
+            self.sent.extend([Position::new(end.life, end.seq - 1), end].into_iter().zip(bodies));
+            cluster.total("rows").await > before + BURST as u64
         };
-        until("a burst is logged as rows", is_all_rows).await;
-        self.last().1.clone()
+        until("a burst is logged as rows", are_all_rows).await;
     }
 
     fn last(&self) -> &(Position, Bytes) {
@@ -132,7 +137,7 @@ async fn rows_outlast_a_split_a_transfer_and_a_repair() {
     checkpoint(&cluster).await;
 
     // The first was in the transfer, and the second came behind it.
-    let damaged = [&streams[0].sent[BURST].1, &streams[7].last().1];
+    let damaged = [&streams[0].sent[2 * BURST].1, &streams[7].last().1];
     cluster.kill(C).unwrap();
     assert!(damaged.iter().all(|body| cluster.damage_in_log(C, body) > 0));
     cluster.start_node(C).unwrap();
