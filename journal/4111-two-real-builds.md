@@ -27,7 +27,14 @@ The old program is the release build of `388f9cfb`, and the new one a debug buil
 The target is 500 ms. In the first run the operator's command stood outside the nodes' network namespace. The script's check that the upgrade has ended caught that. The last run's median is not traced.
 Nothing was run at the full 2M a second, or on more than three nodes.
 
-`mix audit` runs the audit on a cluster in which every restart changes a node's release.
+## The audit
+
+`mix audit` runs the audit on a cluster in which every restart changes a node's release. The short form passed. `--act faults --splits --shards 5 --nodes 3 --seed 2` kept promises 1 to 10 through 21 faults,
+but one client was refused for a slow handshake, at the very moment at which a paused node woke. Its `Hello` had been in that node's socket for 2.8 s. `388f9cfb` has the same code, so this is no fault of the mixture.
+
+Time for which a node has stood still no longer counts against a handshake. The same audit then passed, though a single pass says little about so rare a race.
+Four tests that sent the greeting during the pause passed without the fix too, since a node that wakes nearly always reads first. One experiment seemed to show the race in 8 of 8 tries, but its greeting was malformed.
+The test that stays greets a second after the pause, which checks the rule and not the race.
 
 ## The release
 

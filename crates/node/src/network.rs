@@ -118,6 +118,7 @@ pub struct Network {
     token_keys: Option<Arc<Verifier>>,
     /// When the broker was last told the time.
     now: Instant,
+    swept_at: Instant,
 }
 
 impl Network {
@@ -172,6 +173,7 @@ impl Network {
             clock,
             token_keys: config.token_keys.clone(),
             now: Instant::now(),
+            swept_at: Instant::now(),
         })
     }
 

@@ -5,6 +5,7 @@
 
 use std::io;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 use mio::net::TcpStream;
 use runnel_engine::Node;
@@ -25,6 +26,8 @@ use crate::time_slice::TimeSlice;
 /// So that a flood of connections can't make a turn long: how many one accepts, and how many a sweep refuses.
 const TURN_ACCEPTS: usize = 64;
 const SWEEP_REFUSALS: usize = 256;
+/// A node has stood still for as long as two sweeps are further apart than this.
+const LONGEST_SWEEP_GAP: Duration = Duration::from_millis(500);
 /// A subject with no more clients is let in also when the node is short of room for them.
 const MODEST_CLIENTS: usize = 16;
 
@@ -187,8 +190,15 @@ impl Network {
         }
     }
 
-    /// Refuses the clients and strangers that have had their time.
+    /// Refuses the clients and strangers that have had their time. Time for which this node stood still does not count, since their
+    /// greetings may be waiting in its sockets.
     pub(super) fn hurry(&mut self, broker: &mut Node) {
+        let gap = self.now.duration_since(std::mem::replace(&mut self.swept_at, self.now));
+        if let Some(stood_still) = gap.checked_sub(LONGEST_SWEEP_GAP) {
+            for (_, caller) in self.connections.iter_mut().filter(|(_, it)| it.ticket.is_some()) {
+                caller.heard_at = self.now.min(caller.heard_at + stood_still);
+            }
+        }
         let late = self.connections.iter_mut().filter(|(_, connection)| {
             connection.ticket.is_some()
                 && matches!(connection.party, Party::Unknown | Party::Client(_))

@@ -151,6 +151,21 @@ async fn a_byte_at_a_time_does_not_stretch_the_time_for_a_handshake() {
     }
 }
 
+/// A busy node may look at the time before it reads a greeting that has long been waiting. A late greeting stands in for that race.
+#[test]
+fn the_time_for_which_a_node_is_frozen_does_not_count_against_a_handshake() {
+    let cluster = start(1, false, "--handshake-time 10s");
+    let mut caller = Socket::connect(cluster.address(NODE));
+    caller.write(&Caller::Client.preamble());
+    assert_answers(&mut caller);
+    cluster.pause(NODE).unwrap();
+    thread::sleep(Duration::from_secs(10));
+    cluster.resume(NODE).unwrap();
+    thread::sleep(QUIET);
+    caller.request(request::Kind::Hello(hello()));
+    caller.expect(|event| matches!(event, event::Kind::Welcome(_)).then_some(()));
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn a_client_hears_from_the_node_while_its_frame_is_slow_to_arrive() {
     for tls in [false, true] {
