@@ -77,6 +77,11 @@ impl InputWait {
         Duration::from_secs_f64(self.wait_seconds)
     }
 
+    /// Whether the node has lately taken enough sends for a delay to build a backlog.
+    pub fn is_busy(&self) -> bool {
+        self.sends_per_second * TICK.as_secs_f64() >= BUSY_SENDS as f64
+    }
+
     pub fn publish(&self, health: &mut Health) {
         health.input_wait_micros = self.mean().as_micros() as u32;
     }
@@ -84,8 +89,7 @@ impl InputWait {
     /// Whether the node has been slower than `peers` for long enough to hand its shards over. One that `has_handed_over` is
     /// quiet only for that reason, and is judged as it would be with its shards.
     pub fn is_slow(&mut self, peers: &[Health], has_handed_over: bool, now: Instant) -> bool {
-        let is_busy = self.sends_per_second * TICK.as_secs_f64() >= BUSY_SENDS as f64;
-        let limit = if has_handed_over || is_busy { WHILE_BUSY } else { WHILE_QUIET };
+        let limit = if has_handed_over || self.is_busy() { WHILE_BUSY } else { WHILE_QUIET };
         let waits_less = |peer: &&Health| {
             OUTLIER_FACTOR * Duration::from_micros(peer.input_wait_micros.into()) <= self.mean()
         };

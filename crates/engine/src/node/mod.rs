@@ -7,6 +7,7 @@
 
 mod backup;
 mod checkpoint;
+mod congestion;
 mod control_step;
 mod controller;
 mod description;
