@@ -562,13 +562,13 @@ pub struct Health {
     /// How late its ticks have lately been, or how long its clients have waited to be read, on average.
     #[prost(uint32, tag = "173")]
     pub input_wait_micros: u32,
-    /// How much longer than their least the round trips of most of its links take, if its system tells.
+    /// How much longer than their least the round trips of most of its links take. Older releases do not say.
     #[prost(uint32, optional, tag = "174")]
     pub queueing_micros: Option<u32>,
 }
 
-/// From this [`Health::queueing`] on, a node's packets are falling behind. TCP's late acknowledgments explain 40 ms.
-pub const CONGESTED: Duration = Duration::from_millis(60);
+/// From this [`Health::queueing`] on, a node's packets are falling behind. Long steps at both ends explain less.
+pub const CONGESTED: Duration = Duration::from_millis(100);
 
 impl Health {
     /// For how long its packets wait in queues, there and back.

@@ -264,19 +264,16 @@ impl Outlet {
         }
     }
 
-    /// How many packets with data have been sent and lost, and how much longer their round trips take than the least of the
-    /// last five minutes. Only Linux tells.
+    /// How many packets with data have been sent and lost. Only Linux tells.
     #[cfg(target_os = "linux")]
-    pub fn packet_counts(&self) -> Option<(PacketCounts, Duration)> {
-        let info = self.tcp_info()?;
+    pub fn packet_counts(&self) -> Option<PacketCounts> {
         // A receiver that is short of CPU acknowledges late, and then reports that it has got the packet twice.
-        let lost = info.tcpi_total_retrans.wrapping_sub(info.tcpi_dsack_dups);
-        let queueing = Duration::from_micros(info.tcpi_rtt.saturating_sub(info.tcpi_min_rtt).into());
-        Some((PacketCounts { sent: info.tcpi_data_segs_out, lost }, queueing))
+        let lost = |info: &libc::tcp_info| info.tcpi_total_retrans.wrapping_sub(info.tcpi_dsack_dups);
+        self.tcp_info().map(|info| PacketCounts { sent: info.tcpi_data_segs_out, lost: lost(&info) })
     }
 
     #[cfg(not(target_os = "linux"))]
-    pub fn packet_counts(&self) -> Option<(PacketCounts, Duration)> {
+    pub fn packet_counts(&self) -> Option<PacketCounts> {
         None
     }
 

@@ -1,8 +1,8 @@
 //! For how long a node's packets wait on their way, and whether another node would do better.
 //!
-//! A machine that cannot move its packets fast enough queues them before the node sees them: in its interface, its kernel, a
-//! tunnel or its host. The node's input then hardly [waits](super::input_wait), and yet every commit takes a second. TCP's round
-//! trips show that queue. They leave out the node's own steps, so a hot shard's CPU cannot pass for it (journal 4021).
+//! A machine that cannot move its packets fast enough queues them out of the node's sight: in its sockets, its interface, a tunnel
+//! or its host. The node's input then hardly [waits](super::input_wait), and yet every commit takes a second. Heartbeats wait in
+//! the same queues as entries, so their round trips show it. TCP's own leave out the sender's socket (journal 4021).
 
 use std::time::Duration;
 
@@ -27,12 +27,12 @@ pub fn usual_queueing(mut links: Vec<Duration>) -> Option<Duration> {
 impl Congestion {
     /// Call at each tick. Says whether the node's packets have waited much longer than its peers' for long enough.
     ///
-    /// Only a node with traffic is judged. On a quiet link, late acknowledgments pass for a queue.
-    pub fn observe(&mut self, own: &Health, peers: &[Health], has_traffic: bool, now: Instant) -> bool {
+    /// A node `is_judged` unless it is too quiet to build a backlog, or its own load may be to blame.
+    pub fn observe(&mut self, own: &Health, peers: &[Health], is_judged: bool, now: Instant) -> bool {
         let queueing = own.queueing().unwrap_or_default();
         let waits_less = |peer: &&Health| peer.queueing().is_some_and(|it| OUTLIER_FACTOR * it <= queueing);
         let is_outlier =
-            has_traffic && queueing >= CONGESTED && 2 * peers.iter().filter(waits_less).count() > peers.len();
+            is_judged && queueing >= CONGESTED && 2 * peers.iter().filter(waits_less).count() > peers.len();
         self.outlier_since = is_outlier.then(|| self.outlier_since.unwrap_or(now));
         self.outlier_since.is_some_and(|since| now >= since + LASTING)
     }
@@ -59,8 +59,8 @@ mod tests {
 
     #[test]
     fn only_a_long_and_lasting_wait_that_the_peers_do_not_share_counts() {
-        assert!(is_found(|_| 100, [Some(30); 2]));
-        assert!(!is_found(|_| 45, [Some(1); 2]), "late acknowledgments");
+        assert!(is_found(|_| 120, [Some(30); 2]));
+        assert!(!is_found(|_| 80, [Some(1); 2]), "short");
         assert!(!is_found(|millis| if millis % 1_000 < 250 { 900 } else { 1 }, [Some(1); 2]), "hiccups");
         assert!(!is_found(|_| 900, [Some(1), Some(400)]), "shared");
         assert!(!is_found(|_| 900, [None; 2]), "peers of a release that does not say");

@@ -76,12 +76,10 @@ impl Fitness {
 }
 
 impl Node {
-    /// Takes what the system has counted on the main connection to a peer, and how much longer than their least its round
-    /// trips take. Call it several times a second.
-    pub fn set_packet_counts(&mut self, node: NodeId, counts: PacketCounts, queueing: Duration) {
+    /// Takes what the system has counted on the main connection to a peer. Call it several times a second.
+    pub fn set_packet_counts(&mut self, node: NodeId, counts: PacketCounts) {
         if let Some(peer) = self.view.peers.all.get_mut(&node) {
             peer.loss.observe(counts, self.now);
-            peer.queueing = Some(queueing);
         }
     }
 
@@ -187,19 +185,20 @@ impl Node {
         let loses_more = loss >= NOTABLE_LOSS && is_outlier(loss, |it| it.packet_loss);
         let healths = Vec::from_iter(peers.iter().map(|peer| peer.health));
 
-        let queueing = usual_queueing(peers.iter().filter_map(|peer| peer.queueing).collect());
+        let queueing = usual_queueing(peers.iter().filter_map(|peer| peer.round_trips.queueing()).collect());
         self.view.health.queueing_micros = queueing.map(|it| it.as_micros() as u32);
 
         let (has_handed_over, sends) = (self.is_short_of_cpu(), self.workers.local().counters.sends);
         // A node that has handed over takes no sends for that very reason.
         let has_traffic = self.has_queued_packets() || self.fitness.input.is_busy();
+        let is_judged = has_traffic && !self.fitness.input.runs_freely();
         let fitness = &mut self.fitness;
         fitness.input.observe(sends, now);
         fitness.input.publish(&mut self.view.health);
         if fitness.input.is_slow(&healths, has_handed_over, now) {
             fitness.starvation.confirm(now);
         }
-        if fitness.congestion.observe(&self.view.health, &healths, has_traffic, now) {
+        if fitness.congestion.observe(&self.view.health, &healths, is_judged, now) {
             fitness.queued_packets.confirm(now);
         }
         fitness.slower_syncs.observe(is_slower, now);

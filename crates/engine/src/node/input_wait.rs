@@ -22,6 +22,9 @@ const OUTLIER_FACTOR: u32 = 3;
 /// A node whose input waits although no worker runs for this share of the time is held up by something else than load.
 const HARDLY_RUNS: f64 = 1.0 / 3.0;
 
+/// A worker that runs for this share of the time has work enough to explain any delay.
+const RUNS_FREELY: f64 = 0.75;
+
 /// How long a wait must be, and for how long, to be worth a handover.
 struct Limit {
     wait: Duration,
@@ -82,6 +85,16 @@ impl InputWait {
         self.sends_per_second * TICK.as_secs_f64() >= BUSY_SENDS as f64
     }
 
+    /// Whether the node's own load may be what holds it up.
+    pub fn runs_freely(&self) -> bool {
+        self.highest_run_share() >= RUNS_FREELY
+    }
+
+    /// The mean alone would still be low when a sudden load has reached an idle node.
+    fn highest_run_share(&self) -> f64 {
+        self.run_share.max(self.workers.run_share)
+    }
+
     pub fn publish(&self, health: &mut Health) {
         health.input_wait_micros = self.mean().as_micros() as u32;
     }
@@ -93,10 +106,8 @@ impl InputWait {
         let waits_less = |peer: &&Health| {
             OUTLIER_FACTOR * Duration::from_micros(peer.input_wait_micros.into()) <= self.mean()
         };
-        // The mean alone would still be low when a sudden load has reached an idle node.
-        let run_share = self.run_share.max(self.workers.run_share);
         let is_slower = self.mean() >= limit.wait
-            && run_share < HARDLY_RUNS
+            && self.highest_run_share() < HARDLY_RUNS
             && 2 * peers.iter().filter(waits_less).count() > peers.len();
         self.slow_since = is_slower.then(|| self.slow_since.unwrap_or(now));
         self.slow_since.is_some_and(|since| now >= since + limit.lasting)

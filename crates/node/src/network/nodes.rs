@@ -222,13 +222,11 @@ impl Network {
             .flat_map(|(&(node, lane), peer)| peer.links.iter().map(move |link| (node, lane, link)))
     }
 
-    /// Tells the broker how many packets each link to another node has lost, and how long they wait.
+    /// Tells the broker how many packets each link to another node has lost.
     pub fn report_packet_counts(&self, broker: &mut Node) {
         for &(node, lane) in self.peers.keys().filter(|(_, lane)| *lane == Lane::Main) {
-            if let Some((counts, queueing)) =
-                self.link_to(node, lane).and_then(|link| link.outlet.packet_counts())
-            {
-                broker.set_packet_counts(node, counts, queueing);
+            if let Some(counts) = self.link_to(node, lane).and_then(|link| link.outlet.packet_counts()) {
+                broker.set_packet_counts(node, counts);
             }
         }
     }

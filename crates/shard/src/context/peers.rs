@@ -32,8 +32,6 @@ pub struct Peer {
     pub is_suspected: bool,
     pub round_trips: RoundTrips,
     pub loss: LinkLoss,
-    /// How much longer than their least TCP's round trips to it have lately taken.
-    pub queueing: Option<Duration>,
     /// The newest of this node's heartbeats that it has echoed.
     echoed: Instant,
     /// This node's next heartbeat must ask for an answer at once.

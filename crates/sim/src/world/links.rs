@@ -124,8 +124,7 @@ impl World {
     pub(super) fn report_packet_counts(&mut self, id: NodeId) {
         let process = self.nodes[id.0 as usize - 1].process.as_deref_mut().expect("it is running");
         for (&(_, to), &counts) in self.links.packet_counts.range((id, NodeId(0))..=(id, NodeId(u32::MAX))) {
-            let delay = |link| self.links.delays.get(&link).copied().unwrap_or_default();
-            process.broker.set_packet_counts(to, counts, delay((id, to)) + delay((to, id)));
+            process.broker.set_packet_counts(to, counts);
         }
     }
 

@@ -160,7 +160,7 @@ fn a_leader_whose_packets_wait_ever_longer_hands_over_and_stays_away_while_they_
         congest(world, client, &[A], [0, 0], seconds(3));
         congest(world, client, &[A], [0, 600], Duration::from_millis(1_500));
         assert_eq!((world.leader(SHARD), world.gauge(A, "congested")), (Some(B), 1));
-        world.slow_links(Some(A), Duration::from_millis(40));
+        world.slow_links(Some(A), Duration::from_millis(70));
         load_for(world, client, seconds(30));
         assert_eq!(world.leader(SHARD), Some(B), "the shard has returned to a node that is still congested");
         world.slow_links(Some(A), Duration::ZERO);
