@@ -191,8 +191,7 @@ impl Node {
         let (has_handed_over, sends) = (self.is_short_of_cpu(), self.workers.local().counters.sends);
         // A node that has handed over takes no sends for that very reason.
         let has_traffic = self.has_queued_packets() || self.fitness.input.is_busy();
-        static OFF: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| std::env::var("TRIAL_STAY").is_ok());
-        let is_judged = !*OFF && has_traffic && !self.fitness.input.runs_freely();
+        let is_judged = has_traffic && !self.fitness.input.runs_freely();
         let fitness = &mut self.fitness;
         fitness.input.observe(sends, now);
         fitness.input.publish(&mut self.view.health);

@@ -52,10 +52,6 @@ const STEPS_PER_INTERVAL_OF_TWO: u32 = 8;
 const SHORTEST_SPACING_OF_TWO: Duration = Duration::from_micros(100);
 const LONGEST_SPACING_OF_TWO: Duration = Duration::from_micros(300);
 
-pub fn trial(name: &str) -> u32 {
-    std::env::var(name).map_or(0, |it| it.parse().unwrap())
-}
-
 /// How things have been since the last review.
 #[derive(Clone, Copy, Debug)]
 pub struct Load {
@@ -101,17 +97,10 @@ impl Load {
         let would_help = self.workers == 1
             || has_spare_cores
             || self.is_behind() && (self.workers == 2 || usual_waiting <= TIGHT / 2.0);
-        self.mean() > grow_above(self.workers) && (self.waiting <= CROWDED || self.workers == 1 && self.has_room_for_two()) && would_help
-    }
-
-    fn has_room_for_two(&self) -> bool {
-        trial("TRIAL_KEEP_TWO") == 1 && self.idle >= 0.05
+        self.mean() > grow_above(self.workers) && self.waiting <= CROWDED && would_help
     }
 
     fn lacks_cores(&self, usual_waiting: f64) -> bool {
-        if self.workers == 2 && self.has_room_for_two() {
-            return false;
-        }
         match self.workers <= 2 || self.is_behind() {
             true => self.waiting > OVERCROWDED,
             false => usual_waiting > if self.idle < SPARE { TIGHT } else { CROWDED },

@@ -102,9 +102,7 @@ impl<'scope, 'env> Scaling<'scope, 'env> {
         };
         let workers = self.start_threads(wanted, paused, now);
         if workers > 1 {
-            let queueing = paused.shared.broker.view().health.queueing().unwrap_or_default();
-            let for_queue = (queueing * policy::trial("TRIAL_GATHER_PERCENT") / 100).min(Duration::from_millis(16));
-            let interval = load.client_interval(self.active_clients, self.work_per_second).max(for_queue);
+            let interval = load.client_interval(self.active_clients, self.work_per_second);
             for thread in paused.workers.iter_mut() {
                 paused.shared.network.set_client_interval(&mut thread.poller, interval);
             }

@@ -51,7 +51,6 @@ const SYNC_OF_A_SUCCESSOR: Duration = Duration::from_millis(250);
 const SYNC_FOR_A_FAILOVER: Duration = Duration::from_millis(1_200);
 const SYNC_FOR_A_LATE_FAILOVER: Duration = Duration::from_millis(1_400);
 
-static EARLY: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| std::env::var("TRIAL_EARLY").is_ok());
 fn is_leaving_congested(cx: ReadContext) -> bool {
     cx.view.health.reluctance() != Reluctance::None && cx.view.health.is_congested()
 }
@@ -702,7 +701,7 @@ impl Shard {
             {
                 return LONELY_PROBATION;
             }
-            if cx.view.peers.all.get(&node).is_some_and(|peer| peer.health.is_settling && !(*EARLY && cx.view.health.input_wait_micros >= 3000.max(2 * peer.health.input_wait_micros))) {
+            if cx.view.peers.all.get(&node).is_some_and(|peer| peer.health.is_settling) {
                 return UNSETTLED_PROBATION;
             }
             let earlier = cx.view.cluster.shards.iter().take_while(|shard| shard.id != self.shard.0);
