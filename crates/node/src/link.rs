@@ -264,6 +264,21 @@ impl Outlet {
         }
     }
 
+    /// Has the connection use Reno if the system has chosen BBR. Every process may choose Reno.
+    ///
+    /// BBR sizes its window by the least round trip. Where busy machines make the usual one ten times as long, a link between
+    /// nodes then falls behind its traffic, and commits wait for a second behind megabytes in the socket (journal 4021).
+    pub fn avoid_bbr(&self) -> io::Result<()> {
+        #[cfg(target_os = "linux")]
+        {
+            let socket = socket2::SockRef::from(&self.stream);
+            if socket.tcp_congestion()?.starts_with(b"bbr") {
+                socket.set_tcp_congestion(b"reno")?;
+            }
+        }
+        Ok(())
+    }
+
     /// How many packets with data have been sent and lost. Only Linux tells.
     #[cfg(target_os = "linux")]
     pub fn packet_counts(&self) -> Option<PacketCounts> {

@@ -152,6 +152,9 @@ impl Network {
         }
         let lane = if greeting.is_for_clock { Lane::Clock } else { connection.lane };
         (connection.party, connection.lane) = (Party::Node(node), lane);
+        if let Err(error) = connection.link.outlet.avoid_bbr() {
+            tracing::debug!(%node, %error, "can't choose the link's congestion control");
+        }
         connection.peer_unpacks = greeting.unpacks;
         let link = PeerLink {
             key,
