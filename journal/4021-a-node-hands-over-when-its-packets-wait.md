@@ -15,3 +15,4 @@ each trial by itself and in turns with the old behaviour:
 
 The first series showed that TCP's round trips stay short on such a machine, and that each node sends nearly all of its entries over two connections, with BBR.
 So a second series asks whether the queue is in the sockets, whether Reno empties it, and whether heartbeats show it.
+A third asks what both changes give through a zone's loss and return, beside `388f9cfb` on the same machines.

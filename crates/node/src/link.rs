@@ -418,6 +418,22 @@ mod tests {
 
     #[test]
     #[cfg(target_os = "linux")]
+    fn bbr_is_replaced_and_any_other_congestion_control_is_kept() {
+        let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).unwrap();
+        for wanted in ["bbr", "cubic", "reno"] {
+            let stream = std::net::TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+            let socket = Socket::from(stream.try_clone().unwrap());
+            // The system may have or allow only Reno.
+            if socket.set_tcp_congestion(wanted.as_bytes()).is_ok() {
+                Link::new(TcpStream::from_std(stream), None, true).unwrap().outlet.avoid_bbr().unwrap();
+                let expected = if wanted == "bbr" { "reno" } else { wanted };
+                assert!(socket.tcp_congestion().unwrap().starts_with(expected.as_bytes()), "{wanted}");
+            }
+        }
+    }
+
+    #[test]
+    #[cfg(target_os = "linux")]
     fn a_prompt_acknowledgment_is_seen_although_the_kernel_counts_in_ticks() {
         let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).unwrap();
         let near = std::net::TcpStream::connect(listener.local_addr().unwrap()).unwrap();

@@ -158,7 +158,10 @@ fn congest(world: &mut World, client: ClientId, nodes: &[NodeId], millis: [u32; 
 fn a_leader_whose_packets_wait_ever_longer_hands_over_and_stays_away_while_they_do() {
     play_in_zones(|world, client| {
         congest(world, client, &[A], [0, 0], seconds(3));
+        let before = world.counter(A, "handovers");
         congest(world, client, &[A], [0, 600], Duration::from_millis(1_500));
+        assert!(world.counter(A, "handovers") > before, "no handover has begun");
+        congest(world, client, &[A], [600, 600], Duration::from_millis(600));
         assert_eq!((world.leader(SHARD), world.gauge(A, "congested")), (Some(B), 1));
         world.slow_links(Some(A), Duration::from_millis(70));
         load_for(world, client, seconds(30));
