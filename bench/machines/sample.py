@@ -17,7 +17,7 @@ from pathlib import Path
 CPU = ["user", "nice", "system", "idle", "iowait", "irq", "softirq", "steal"]
 METRICS = re.compile(
     r"^runnel_(node_id|workers|sends_total|elections_total|handovers_total|rebalances_total|transfers_total"
-    r"|congested|network_queueing_seconds|shed_total|input_wait_seconds|short_of_cpu|losing_packets|disk_slower_than_peers|log_bytes_total"
+    r"|shed_total|input_wait_seconds|short_of_cpu|losing_packets|disk_slower_than_peers|log_bytes_total"
     r"|worker_pause\w+|background_rest_millis_total|checkpoints_total|replicas\{[^}]*\}|node_state\{[^}]*\}"
     r"|(?:sync|live_delivery)_seconds_(?:sum|count)) (\S+)$",
     re.MULTILINE,

@@ -114,7 +114,6 @@ class Machine:
             use["workers"] = fmean(it.get("workers", 0) for it in gauges)
             use["leaders"] = fmean(it.get('replicas{role="leader"}', 0) for it in gauges)
             use["ms that input waits"] = 1e3 * fmean(it.get("input_wait_seconds", 0) for it in gauges)
-            use["ms that packets wait"] = 1e3 * fmean(it.get("network_queueing_seconds", 0) for it in gauges)
         return use
 
 

@@ -562,24 +562,6 @@ pub struct Health {
     /// How late its ticks have lately been, or how long its clients have waited to be read, on average.
     #[prost(uint32, tag = "173")]
     pub input_wait_micros: u32,
-    /// How much longer than their least the round trips of most of its links take. Older releases do not say.
-    #[prost(uint32, optional, tag = "174")]
-    pub queueing_micros: Option<u32>,
-}
-
-/// From this [`Health::queueing`] on, a node's packets are falling behind. Long steps at both ends explain less.
-pub const CONGESTED: Duration = Duration::from_millis(100);
-
-impl Health {
-    /// For how long its packets wait in queues, there and back.
-    pub fn queueing(&self) -> Option<Duration> {
-        self.queueing_micros.map(|micros| Duration::from_micros(micros.into()))
-    }
-
-    /// Whether its packets are falling behind.
-    pub fn is_congested(&self) -> bool {
-        self.queueing() >= Some(CONGESTED)
-    }
 }
 
 /// Why a node that could lead prefers not to. A leader makes way for a voter whose reason comes earlier in this list.

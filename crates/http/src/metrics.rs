@@ -111,7 +111,6 @@ const SIZES: &[(&str, &str, &str)] = &[
         "1 while others lead because its syncs have been slow.",
     ),
     ("short_of_cpu", "short_of_cpu", "1 while others lead because its input has been waiting."),
-    ("congested", "congested", "1 while others lead because its packets have been waiting."),
     ("losing_packets", "losing_packets", "1 while others lead because it has been losing packets."),
     (
         "refuses_subjects",
@@ -305,10 +304,6 @@ impl Page<'_> {
         if let Some(&micros) = status.counters.get("input_wait_micros") {
             let help = "How late its ticks have lately been, or how long its clients have waited to be read.";
             self.gauge("input_wait_seconds", help, micros as f64 / 1e6)?;
-        }
-        if let Some(&micros) = status.counters.get("queueing_micros") {
-            let help = "How much longer than their least the round trips to most of its peers take.";
-            self.gauge("network_queueing_seconds", help, micros as f64 / 1e6)?;
         }
         if let Some(&millis) = status.counters.get("read_wait_millis") {
             let help = "The longest that a client's read has now waited for the disk.";

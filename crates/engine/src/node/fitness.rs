@@ -21,7 +21,6 @@ use runnel_proto::NodeId;
 use runnel_shard::context::{PacketCounts, Peer, SyncTimes};
 
 use super::Node;
-use super::congestion::{Congestion, usual_queueing};
 use super::input_wait::{InputWait, WorkerDelays};
 use super::symptom::Symptom;
 
@@ -48,8 +47,6 @@ pub struct Fitness {
     packet_loss: Symptom,
     pub input: InputWait,
     starvation: Symptom,
-    congestion: Congestion,
-    queued_packets: Symptom,
 }
 
 impl Default for Fitness {
@@ -62,8 +59,6 @@ impl Default for Fitness {
             packet_loss: Symptom::new(RELUCTANT_FOR),
             input: InputWait::default(),
             starvation: Symptom::new(RELUCTANT_FOR),
-            congestion: Congestion::default(),
-            queued_packets: Symptom::new(RELUCTANT_FOR),
         }
     }
 }
@@ -98,11 +93,6 @@ impl Node {
         self.fitness.starvation.is_confirmed(self.now)
     }
 
-    /// Whether this node's packets have lately waited much longer than its peers'.
-    pub(super) fn has_queued_packets(&self) -> bool {
-        self.fitness.queued_packets.is_confirmed(self.now)
-    }
-
     pub(super) fn has_very_slow_syncs(&self) -> bool {
         self.fitness.very_slow_syncs.is_confirmed(self.now)
     }
@@ -127,9 +117,6 @@ impl Node {
             }
             Reluctance::Degraded if self.is_short_of_cpu() => {
                 Some("it has been short of CPU, so it leads only where it must")
-            }
-            Reluctance::Degraded if self.has_queued_packets() => {
-                Some("its network has been congested, so it leads only where it must")
             }
             Reluctance::Degraded => Some("its syncs have been slow, so it leads only where it must"),
         }
@@ -185,21 +172,12 @@ impl Node {
         let loses_more = loss >= NOTABLE_LOSS && is_outlier(loss, |it| it.packet_loss);
         let healths = Vec::from_iter(peers.iter().map(|peer| peer.health));
 
-        let queueing = usual_queueing(peers.iter().filter_map(|peer| peer.round_trips.queueing()).collect());
-        self.view.health.queueing_micros = queueing.map(|it| it.as_micros() as u32);
-
         let (has_handed_over, sends) = (self.is_short_of_cpu(), self.workers.local().counters.sends);
-        // A node that has handed over takes no sends for that very reason.
-        let has_traffic = self.has_queued_packets() || self.fitness.input.is_busy();
-        let is_judged = has_traffic && !self.fitness.input.runs_freely();
         let fitness = &mut self.fitness;
         fitness.input.observe(sends, now);
         fitness.input.publish(&mut self.view.health);
         if fitness.input.is_slow(&healths, has_handed_over, now) {
             fitness.starvation.confirm(now);
-        }
-        if fitness.congestion.observe(&self.view.health, &healths, is_judged, now) {
-            fitness.queued_packets.confirm(now);
         }
         fitness.slower_syncs.observe(is_slower, now);
         fitness.packet_loss.observe(loses_more, now);
@@ -232,11 +210,7 @@ impl Node {
     fn review_reluctance(&mut self) {
         let reluctance = if self.view.cluster.is_in_drained_zone(self.view.node) {
             Reluctance::Drained
-        } else if self.has_slower_syncs()
-            || self.loses_packets()
-            || self.is_short_of_cpu()
-            || self.has_queued_packets()
-        {
+        } else if self.has_slower_syncs() || self.loses_packets() || self.is_short_of_cpu() {
             Reluctance::Degraded
         } else {
             Reluctance::None

@@ -22,9 +22,6 @@ const OUTLIER_FACTOR: u32 = 3;
 /// A node whose input waits although no worker runs for this share of the time is held up by something else than load.
 const HARDLY_RUNS: f64 = 1.0 / 3.0;
 
-/// A worker that runs for this share of the time has work enough to explain any delay.
-const RUNS_FREELY: f64 = 0.75;
-
 /// How long a wait must be, and for how long, to be worth a handover.
 struct Limit {
     wait: Duration,
@@ -80,21 +77,6 @@ impl InputWait {
         Duration::from_secs_f64(self.wait_seconds)
     }
 
-    /// Whether the node has lately taken enough sends for a delay to build a backlog.
-    pub fn is_busy(&self) -> bool {
-        self.sends_per_second * TICK.as_secs_f64() >= BUSY_SENDS as f64
-    }
-
-    /// Whether the node's own load may be what holds it up.
-    pub fn runs_freely(&self) -> bool {
-        self.highest_run_share() >= RUNS_FREELY
-    }
-
-    /// The mean alone would still be low when a sudden load has reached an idle node.
-    fn highest_run_share(&self) -> f64 {
-        self.run_share.max(self.workers.run_share)
-    }
-
     pub fn publish(&self, health: &mut Health) {
         health.input_wait_micros = self.mean().as_micros() as u32;
     }
@@ -102,12 +84,15 @@ impl InputWait {
     /// Whether the node has been slower than `peers` for long enough to hand its shards over. One that `has_handed_over` is
     /// quiet only for that reason, and is judged as it would be with its shards.
     pub fn is_slow(&mut self, peers: &[Health], has_handed_over: bool, now: Instant) -> bool {
-        let limit = if has_handed_over || self.is_busy() { WHILE_BUSY } else { WHILE_QUIET };
+        let is_busy = self.sends_per_second * TICK.as_secs_f64() >= BUSY_SENDS as f64;
+        let limit = if has_handed_over || is_busy { WHILE_BUSY } else { WHILE_QUIET };
         let waits_less = |peer: &&Health| {
             OUTLIER_FACTOR * Duration::from_micros(peer.input_wait_micros.into()) <= self.mean()
         };
+        // The mean alone would still be low when a sudden load has reached an idle node.
+        let run_share = self.run_share.max(self.workers.run_share);
         let is_slower = self.mean() >= limit.wait
-            && self.highest_run_share() < HARDLY_RUNS
+            && run_share < HARDLY_RUNS
             && 2 * peers.iter().filter(waits_less).count() > peers.len();
         self.slow_since = is_slower.then(|| self.slow_since.unwrap_or(now));
         self.slow_since.is_some_and(|since| now >= since + limit.lasting)

@@ -7,7 +7,6 @@
 
 mod backup;
 mod checkpoint;
-mod congestion;
 mod control_step;
 mod controller;
 mod description;

@@ -445,8 +445,6 @@ impl Node {
             ("short_of_cpu", self.is_short_of_cpu().into()),
             ("led_calls_per_second", self.led_calls_per_second()),
             ("input_wait_micros", self.input_wait().as_micros() as u64),
-            ("congested", self.has_queued_packets().into()),
-            ("queueing_micros", self.view.health.queueing_micros.unwrap_or(0).into()),
             ("losing_packets", self.loses_packets().into()),
             ("disk_stalled", self.is_disk_stalled().into()),
             ("clock_error_seconds", self.view.clock.leap_millis().unsigned_abs().div_ceil(1_000)),

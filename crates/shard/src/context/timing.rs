@@ -11,8 +11,6 @@ const LATENESS_PERIOD: Duration = Duration::from_secs(10);
 const FLOOR_LIFETIME: Duration = Duration::from_secs(3_600);
 /// A round trip counts for between one and two of these periods.
 const ROUND_TRIP_PERIOD: Duration = Duration::from_secs(1);
-/// A link's least round trip is remembered for between one and two of these periods. A longer route is the usual one by then.
-const LEAST_ROUND_TRIP_PERIOD: Duration = Duration::from_secs(60);
 /// A sync counts for between one and two of these periods.
 const SYNC_PERIOD: Duration = Duration::from_secs(5);
 /// A disk is taken to hang once a single sync has taken this long.
@@ -132,21 +130,13 @@ impl SyncTimes {
 #[derive(Default)]
 pub struct RoundTrips {
     window: Window,
-    long_window: Window,
-    latest: Duration,
     measured_at: Instant,
 }
 
 impl RoundTrips {
     pub fn record(&mut self, round_trip: Duration, now: Instant) {
         self.window.record(round_trip, now, ROUND_TRIP_PERIOD);
-        self.long_window.record(round_trip, now, LEAST_ROUND_TRIP_PERIOD);
-        (self.latest, self.measured_at) = (round_trip, now);
-    }
-
-    /// How much longer than the link itself needs the latest one took.
-    pub fn queueing(&self) -> Option<Duration> {
-        Some(self.latest - self.long_window.extremes()?.shortest)
+        self.measured_at = now;
     }
 
     /// How long a healthy peer can fall silent because its link is slow. TCP waits a round trip whenever its window

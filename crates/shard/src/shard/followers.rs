@@ -51,16 +51,6 @@ const SYNC_OF_A_SUCCESSOR: Duration = Duration::from_millis(250);
 const SYNC_FOR_A_FAILOVER: Duration = Duration::from_millis(1_200);
 const SYNC_FOR_A_LATE_FAILOVER: Duration = Duration::from_millis(1_400);
 
-fn is_leaving_congested(cx: ReadContext) -> bool {
-    cx.view.health.reluctance() != Reluctance::None && cx.view.health.is_congested()
-}
-
-/// What a congested node's own queue adds to its round trips, with room for that to grow. Unless it allowed for this, all its
-/// followers would seem to be behind, and it would find no successor when it needs one most.
-fn own_queueing(cx: ReadContext) -> Duration {
-    2 * cx.view.health.queueing().filter(|_| is_leaving_congested(cx)).unwrap_or_default()
-}
-
 /// What a leader has heard of one node's replica.
 #[derive(Clone, Copy, Default)]
 struct Heard {
@@ -399,8 +389,8 @@ impl Shard {
             }
             // A follower is not behind before it has had time to answer, however slow its link or frequent its heartbeats.
             let round_trips = cx.view.peers.all.get(&from).and_then(|peer| peer.round_trips.extremes(cx.now));
-            let round_trip = round_trips.map_or(Duration::ZERO, |it| it.shortest) + own_queueing(cx.read());
-            let allowance = HEARTBEAT / 2 + round_trip.min(LONGEST_ROUND_TRIP);
+            let allowance =
+                HEARTBEAT / 2 + round_trips.map_or(Duration::ZERO, |it| it.shortest).min(LONGEST_ROUND_TRIP);
             if matched >= heard.owed || cx.now >= heard.owed_since + allowance {
                 (heard.keeps_up, heard.matched) = (matched >= heard.owed, matched);
                 (heard.owed, heard.owed_since) = (last_index, cx.now);
@@ -502,15 +492,13 @@ impl Shard {
 
     fn begin_handover(&mut self, cx: &mut Context) {
         cx.local.counters.handovers += 1;
-        let round_trip = (self.link_delay(cx.read()) + own_queueing(cx.read())).min(LONGEST_ROUND_TRIP);
         (self.followers.handing_over_until, self.followers.handed_over_at) =
-            (Some(cx.now + HANDOVER_TIMEOUT + 2 * round_trip), cx.now);
+            (Some(cx.now + HANDOVER_TIMEOUT + 2 * self.link_delay(cx.read())), cx.now);
         let usual_leaders = cx.view.cluster.shards.len().div_ceil(cx.view.cluster.members.len()) as u32;
         cx.quotas.delay_handovers(match cx.view.health.reluctance() {
             Reluctance::None => cx.now + HANDOVER_GAP,
             // A backlog grows for as long as any shard stays, and makes each later handover slower.
             _ if Duration::from_micros(cx.view.health.input_wait_micros.into()) >= TICK => cx.now,
-            _ if cx.view.health.is_congested() => cx.now,
             // Handovers begin only at ticks, and the gap may be shorter than a tick.
             _ => {
                 cx.quotas.next_handover_at().max(cx.now.saturating_sub(TICK))
@@ -740,9 +728,6 @@ impl Shard {
         let own_round_trip = self.link_delay(cx);
         let may_stay = self.may_stay(cx);
         let needs_leader = |node| self.followers.heard.get(&node).is_some_and(|heard| heard.needs_leader);
-        // A successor that needs this node's confirmations would be no quicker, unless they wait behind its clients' packets.
-        let is_needed_anyway =
-            own_reluctance == Reluctance::Degraded && may_stay && !cx.view.health.is_congested();
         let is_better = |follower: &&Follower| {
             let node = follower.id.node();
             let is_preferred = placed.node_ids().take_while(|&it| it != cx.view.node).any(|it| it == node);
@@ -751,7 +736,8 @@ impl Shard {
                 // The margin is narrower than the one above, so that a shard does not go back and forth.
                 Some(theirs) if may_stay && theirs > own_round_trip * 3 / 2 + SLOW_LINK / 2 => false,
                 Some(theirs) if may_stay && theirs >= TOO_SLOW_TO_BALANCE => false,
-                _ if is_needed_anyway && needs_leader(node) => false,
+                // A successor that needs this node's confirmations would be no quicker.
+                _ if own_reluctance == Reluctance::Degraded && may_stay && needs_leader(node) => false,
                 _ => is_preferred || reluctance(node) < own_reluctance,
             }
         };

@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use rayon::prelude::*;
 use runnel_client::diagnosis::{Cause, Diagnosis};
 use runnel_client::protocol::Operation;
 use runnel_client::{Code, NodeId};
@@ -134,79 +133,6 @@ fn a_busy_leader_whose_input_waits_hands_over_at_once_and_stays_away_while_it_do
         world.slow_worker(A, None);
         load_for(world, client, seconds(20));
         assert_eq!(world.leader(SHARD), Some(A));
-    });
-}
-
-/// Heavy load for `span`, during which the round trips of `nodes` grow evenly from the first of `millis` to the second.
-fn congest(world: &mut World, client: ClientId, nodes: &[NodeId], millis: [u32; 2], span: Duration) {
-    let steps = span.as_millis() as u32;
-    for step in 0..steps {
-        if step % 50 == 0 {
-            let round_trip = (millis[0] * (steps - step) + millis[1] * step) / steps;
-            let delay = Duration::from_millis((round_trip / 2).into());
-            nodes.iter().for_each(|&node| world.slow_links(Some(node), delay));
-        }
-        // Enough for each of three leaders to be busy.
-        for channel in 0..3 {
-            world.send(client, &Subject::new("default", &format!("load-{}", (3 * step + channel) % 300)), 10);
-        }
-        world.run_for(Duration::from_millis(1));
-    }
-}
-
-#[test]
-fn a_leader_whose_packets_wait_ever_longer_hands_over_and_stays_away_while_they_do() {
-    play_in_zones(|world, client| {
-        congest(world, client, &[A], [0, 0], seconds(3));
-        let before = world.counter(A, "handovers");
-        congest(world, client, &[A], [0, 600], Duration::from_millis(1_500));
-        assert!(world.counter(A, "handovers") > before, "no handover has begun");
-        congest(world, client, &[A], [600, 600], Duration::from_millis(600));
-        assert_eq!((world.leader(SHARD), world.gauge(A, "congested")), (Some(B), 1));
-        world.slow_links(Some(A), Duration::from_millis(70));
-        load_for(world, client, seconds(30));
-        assert_eq!(world.leader(SHARD), Some(B), "the shard has returned to a node that is still congested");
-        world.slow_links(Some(A), Duration::ZERO);
-        load_for(world, client, seconds(20));
-        assert_eq!(world.leader(SHARD), Some(A));
-    });
-}
-
-#[test]
-fn congestion_that_most_nodes_share_moves_no_leader() {
-    play_in_zones(|world, client| {
-        congest(world, client, &[], [0, 0], seconds(3));
-        let before = total(world, "handovers");
-        congest(world, client, &[A, B], [0, 300], seconds(3));
-        assert_eq!((total(world, "handovers"), total(world, "congested")), (before, 0));
-    });
-}
-
-/// The judge checks every promise at the end of each play.
-#[test]
-fn a_fault_of_any_node_at_any_moment_of_a_congested_handover_breaks_no_promise() {
-    type Fault = fn(&mut World, NodeId);
-    let faults: [Fault; 7] = [
-        World::kill,
-        World::cut_power,
-        World::pause,
-        World::isolate,
-        World::hang_disk,
-        |world, node| world.lose_packets(node, 10),
-        |world, node| world.slow_worker(node, Some(Duration::from_millis(60))),
-    ];
-    let cases = Vec::from_iter(faults.into_iter().flat_map(|fault| [A, B, C].map(|node| (fault, node))));
-    cases.into_par_iter().enumerate().for_each(|(index, (fault, node))| {
-        let setup =
-            |seed| Setup { options: Options::default(), zones: 3, shards: 3, ..Setup::plain(3, seed) };
-        play_so_often(1, setup, |world, client| {
-            congest(world, client, &[], [0, 0], Duration::from_millis(2_200));
-            congest(world, client, &[A], [100, 200], Duration::from_millis(250 + 80 * (index as u64 % 8)));
-            fault(world, node);
-            congest(world, client, &[A], [200, 400], seconds(1));
-            world.heal();
-            world.sent(client);
-        });
     });
 }
 
