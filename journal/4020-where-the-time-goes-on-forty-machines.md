@@ -94,6 +94,7 @@ So the machines mostly send, and messages mostly wait between them, in TCP or in
 | After the return | 1 | 69% | A slower machine with more work. It had 7 shards and 2 cores stolen for 10 s, and **attempted no handover.** |
 
 While node 1's commits took 1.0 to 1.6 s, its input waited for only 6 to 15 ms. So the queue lay on its links, where [the rule](3696-a-node-hands-over-when-its-input-waits.md) does not look.
+[4021](4021-bbr-starved-the-links-between-nodes.md) finds it in the sockets.
 
 ### Would fewer packets help?
 

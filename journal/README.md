@@ -383,3 +383,4 @@ When you add an entry, add one line for it to the list where it belongs.
 - [4004](4004-a-message-carries-its-own-doubt.md) What a read since a time needs is in the message's own entry.
 - [4190](4190-the-ai-sdk-s-calls-are-steps.md) The AI SDK runs its own loop, a stored outcome overrules it, and a lasting 429 postpones the turn.
 - [4191](4191-use-chat-has-one-writer.md) `useChat`'s messages come from the stored turns, and Next.js hears of SIGTERM after the drain.
+- [4021](4021-bbr-starved-the-links-between-nodes.md) Links between nodes avoid BBR, whose window left megabytes unsent. A handover for congestion overloaded the two peers that a node has.
