@@ -4,7 +4,8 @@
 use prost::encoding::encoded_len_varint;
 
 use crate::frame::Writer;
-use crate::{Position, ShardId, Token, varint};
+use crate::varint::{Sink, put_head};
+use crate::{Position, ShardId, Token};
 
 /// A `Delivery` of a message that has no headers.
 #[derive(Clone, Copy, Debug)]
@@ -29,10 +30,12 @@ impl Writer {
         let (field, position) = sent.map_or((4, Position::default()), |position| (3, position));
         let answer_len = number_len(shard.0.into()) + number_len(number) + nested_len(position_len(position));
         self.push_with(|out| {
-            begin_item(out, 1, answer_len);
-            put_number(out, 1, shard.0.into());
-            put_number(out, 2, number);
-            put_position(out, field, position);
+            put_head(out, |out| {
+                begin_item(out, 1, answer_len);
+                put_number(out, 1, shard.0.into());
+                put_number(out, 2, number);
+                put_position(out, field, position);
+            })
         });
     }
 
@@ -42,23 +45,29 @@ impl Writer {
         let body_len = if body.is_empty() { 0 } else { nested_len(body.len()) };
         let message_len = nested_len(position_len(position)) + number_len(time) + body_len;
         self.push_with(|out| {
-            begin_item(out, 2, number_len(shard.0.into()) + number_len(token.0) + nested_len(message_len));
-            put_number(out, 1, shard.0.into());
-            put_number(out, 2, token.0);
-            begin_nested(out, 3, message_len);
-            put_position(out, 1, position);
-            put_number(out, 2, time);
-            if !body.is_empty() {
-                begin_nested(out, 3, body.len());
-                out.extend_from_slice(body);
-            }
+            put_head(out, |out| {
+                begin_item(
+                    out,
+                    2,
+                    number_len(shard.0.into()) + number_len(token.0) + nested_len(message_len),
+                );
+                put_number(out, 1, shard.0.into());
+                put_number(out, 2, token.0);
+                begin_nested(out, 3, message_len);
+                put_position(out, 1, position);
+                put_number(out, 2, time);
+                if !body.is_empty() {
+                    begin_nested(out, 3, body.len());
+                }
+            });
+            out.extend_from_slice(body);
         });
     }
 }
 
 #[inline(always)]
-pub(crate) fn begin_item(out: &mut Vec<u8>, field: u8, length: usize) {
-    varint::put(nested_len(length) as u64, out);
+pub(crate) fn begin_item(out: &mut impl Sink, field: u8, length: usize) {
+    out.number(nested_len(length) as u64);
     begin_nested(out, field, length);
 }
 
@@ -69,9 +78,9 @@ pub(crate) fn nested_len(length: usize) -> usize {
 
 /// Here and below, `field` is under 16, so that its key is one byte.
 #[inline(always)]
-pub(crate) fn begin_nested(out: &mut Vec<u8>, field: u8, length: usize) {
-    out.push(field << 3 | 2);
-    varint::put(length as u64, out);
+pub(crate) fn begin_nested(out: &mut impl Sink, field: u8, length: usize) {
+    out.byte(field << 3 | 2);
+    out.number(length as u64);
 }
 
 #[inline(always)]
@@ -80,10 +89,10 @@ pub(crate) fn number_len(number: u64) -> usize {
 }
 
 #[inline(always)]
-pub(crate) fn put_number(out: &mut Vec<u8>, field: u8, number: u64) {
+pub(crate) fn put_number(out: &mut impl Sink, field: u8, number: u64) {
     if number != 0 {
-        out.push(field << 3);
-        varint::put(number, out);
+        out.byte(field << 3);
+        out.number(number);
     }
 }
 
@@ -93,7 +102,7 @@ pub(crate) fn position_len(position: Position) -> usize {
 }
 
 #[inline(always)]
-pub(crate) fn put_position(out: &mut Vec<u8>, field: u8, position: Position) {
+pub(crate) fn put_position(out: &mut impl Sink, field: u8, position: Position) {
     begin_nested(out, field, position_len(position));
     put_number(out, 1, position.life);
     put_number(out, 2, position.seq);

@@ -20,12 +20,76 @@ fn put_long(number: u64, out: &mut Vec<u8>) {
     if number >= 1 << 56 || out.capacity() - out.len() < 8 {
         return prost::encoding::encode_varint(number, out);
     }
-    let (start, length) = (out.len(), prost::encoding::encoded_len_varint(number));
+    let (start, (word, length)) = (out.len(), spread(number));
+    out.extend_from_slice(&word);
+    out.truncate(start + length);
+}
+
+/// The encoding of a number below 2^56, and its length.
+#[inline(always)]
+fn spread(number: u64) -> ([u8; 8], usize) {
+    let length = prost::encoding::encoded_len_varint(number);
     let word = number & 0x0fff_ffff | (number & 0x00ff_ffff_f000_0000) << 4;
     let word = word & 0x0000_3fff_0000_3fff | (word & 0x0fff_c000_0fff_c000) << 2;
     let word = word & 0x007f_007f_007f_007f | (word & 0x3f80_3f80_3f80_3f80) << 1;
-    out.extend_from_slice(&(word | CONTINUATION_BITS >> (8 * (9 - length))).to_le_bytes());
+    ((word | (CONTINUATION_BITS >> 8) >> (8 * (8 - length))).to_le_bytes(), length)
+}
+
+/// Where bytes and numbers are written.
+pub(crate) trait Sink {
+    fn byte(&mut self, byte: u8);
+    fn number(&mut self, number: u64);
+}
+
+impl Sink for Vec<u8> {
+    #[inline(always)]
+    fn byte(&mut self, byte: u8) {
+        self.push(byte);
+    }
+
+    #[inline(always)]
+    fn number(&mut self, number: u64) {
+        put(number, self);
+    }
+}
+
+/// Room for a few numbers at the end of a buffer. Its length stays in a register, and no branch depends on a number's size.
+pub(crate) struct Head<'a> {
+    room: &'a mut [u8; HEAD_BYTES],
+    length: usize,
+}
+
+const HEAD_BYTES: usize = 96;
+
+/// Appends what `write` writes, which must be at most 88 bytes.
+#[inline(always)]
+pub(crate) fn put_head(out: &mut Vec<u8>, write: impl FnOnce(&mut Head)) {
+    let start = out.len();
+    out.extend_from_slice(&[0; HEAD_BYTES]);
+    let mut head = Head { room: out.last_chunk_mut().expect("it has just been added"), length: 0 };
+    write(&mut head);
+    let length = head.length;
     out.truncate(start + length);
+}
+
+impl Sink for Head<'_> {
+    #[inline(always)]
+    fn byte(&mut self, byte: u8) {
+        self.room[self.length] = byte;
+        self.length += 1;
+    }
+
+    #[inline(always)]
+    fn number(&mut self, number: u64) {
+        if number >= 1 << 56 {
+            prost::encoding::encode_varint(number, &mut &mut self.room[self.length..]);
+            self.length += prost::encoding::encoded_len_varint(number);
+        } else {
+            let (word, length) = spread(number);
+            self.room[self.length..][..8].copy_from_slice(&word);
+            self.length += length;
+        }
+    }
 }
 
 /// Takes a number off the front. `None` if it is cut short, or does not fit in 64 bits.

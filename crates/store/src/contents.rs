@@ -209,8 +209,14 @@ fn malformed(_: Malformed) -> Error {
 /// Sorts messages into pieces.
 #[derive(Default)]
 pub struct Packer {
-    open: Map<(SegmentId, SpaceId, TopicId, bool), OpenPiece>,
+    open: Vec<OpenPiece>,
+    places: Map<Kind, usize>,
+    /// The last kind of read messages and of unread ones, each with its place. The two are mixed, and seldom change otherwise.
+    latest: [Option<(Kind, usize)>; 2],
 }
+
+/// Messages that differ in this can't share a piece. The flag says whether they are unread.
+type Kind = (SegmentId, SpaceId, TopicId, bool);
 
 struct OpenPiece {
     label: Label,
@@ -228,9 +234,23 @@ impl Packer {
     pub fn add(&mut self, label: Label, item: Item, writes: &mut Writes) {
         let fresh = || OpenPiece::new(label, item.location.address);
         let kind = (SegmentId::of(item.location.address), label.space, label.topic, label.unread);
-        let piece = self.open.entry(kind).or_insert_with(fresh);
+        let latest = &mut self.latest[usize::from(label.unread)];
+        let place = match *latest {
+            Some((last, place)) if last == kind => place,
+            _ => latest.insert((kind, *self.places.entry(kind).or_insert(self.open.len()))).1,
+        };
+        if place == self.open.len() {
+            self.open.push(fresh());
+        }
+        let piece = &mut self.open[place];
         if piece.items.len() + USUAL_STRETCH_BYTES * piece.stretches.len() >= PIECE_BYTES {
-            std::mem::replace(piece, fresh()).write(writes);
+            // The next piece needs about as much room.
+            let mut full = std::mem::replace(piece, fresh());
+            piece.last_stretches = std::mem::take(&mut full.last_stretches);
+            piece.last_stretches.clear();
+            piece.stretches.reserve(full.stretches.len());
+            piece.items.reserve(PIECE_BYTES);
+            full.write(writes);
         }
         piece.label.earliest = piece.label.earliest.min(label.earliest);
         piece.label.latest = piece.label.latest.max(label.latest);
@@ -238,7 +258,7 @@ impl Packer {
     }
 
     pub fn finish(self, writes: &mut Writes) {
-        self.open.into_values().for_each(|piece| piece.write(writes));
+        self.open.into_iter().for_each(|piece| piece.write(writes));
     }
 }
 
