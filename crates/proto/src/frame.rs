@@ -252,9 +252,7 @@ impl<T> Items<T> {
 
     #[inline]
     fn split_next(&self) -> Option<(&[u8], &[u8])> {
-        let mut rest = self.rest.strip_prefix(&[ITEM_TAG])?;
-        let length = usize::try_from(varint::take(&mut rest)?).ok()?;
-        rest.split_at_checked(length)
+        split_item(&self.rest)
     }
 
     /// Passes on the next item without decoding it.
@@ -272,7 +270,49 @@ impl<T> Items<T> {
     }
 }
 
+#[inline(always)]
+fn split_item(items: &[u8]) -> Option<(&[u8], &[u8])> {
+    let mut rest = items.strip_prefix(&[ITEM_TAG])?;
+    let length = usize::try_from(varint::take(&mut rest)?).ok()?;
+    rest.split_at_checked(length)
+}
+
+/// The sends and commits at the front of a frame. Each is taken from the frame as it is given.
+pub struct PlainCalls<'a> {
+    /// What they are decoded from.
+    pub owner: &'a Bytes,
+    rest: &'a [u8],
+}
+
+impl PlainCalls<'_> {
+    /// How many bytes have been taken.
+    #[inline]
+    pub fn bytes(&self) -> usize {
+        self.owner.len() - self.rest.len()
+    }
+}
+
+impl<'a> Iterator for PlainCalls<'a> {
+    type Item = PlainCall<'a>;
+
+    #[inline(always)]
+    fn next(&mut self) -> Option<PlainCall<'a>> {
+        let (item, rest) = split_item(self.rest)?;
+        PlainCall::decode(item).inspect(|_| self.rest = rest)
+    }
+}
+
 impl Items<Request> {
+    /// Lets `take` have some of the requests up to the first that is not plain. Says whether it has taken any.
+    #[inline]
+    pub fn pass_plain_calls(&mut self, take: impl FnOnce(&mut PlainCalls)) -> bool {
+        let mut calls = PlainCalls { owner: &self.rest, rest: &self.rest };
+        take(&mut calls);
+        let bytes = calls.bytes();
+        self.rest.advance(bytes);
+        bytes != 0
+    }
+
     /// As `next`, but faster for sends and commits.
     #[inline]
     pub fn next_request(&mut self) -> Option<Result<Request, Error>> {

@@ -11,6 +11,7 @@ use runnel_model::command::ClientId;
 use runnel_model::config::{CLIENT_SILENCE, STALL};
 use runnel_model::ids::{ConnectionId, SubjectId};
 use runnel_model::time::Instant;
+use runnel_proto::frame::Items;
 use runnel_proto::grants::Grants;
 use runnel_proto::limits::{MAX_FRAME_BYTES, NO_DESCRIPTION};
 use runnel_proto::wire::replica_status::Repair;
@@ -181,6 +182,18 @@ impl Node {
             // The driver closes the connection after the first of these.
             worker.local.clients.dismiss(id, why.clone());
         }
+    }
+
+    /// Takes the first of a client's requests. If that is a send or a commit, it may take some more such calls with it.
+    pub fn handle_requests(&mut self, id: ConnectionId, requests: &mut Items<Request>) -> Result<(), Error> {
+        let has_taken = self.workers.count() == 1
+            && requests.pass_plain_calls(|calls| {
+                self.workers.first_mut().handle_plain_calls(id, calls, &self.view, self.now)
+            });
+        if !has_taken && let Some(request) = requests.next_request() {
+            self.handle_request(id, request?);
+        }
+        Ok(())
     }
 
     /// Takes one request from a client.

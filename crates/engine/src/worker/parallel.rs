@@ -27,7 +27,7 @@ use runnel_model::ids::{ConnectionId, LogTime, Map, SpaceId, TopicId};
 use runnel_model::message::Address;
 use runnel_model::storage::{Done, Mark};
 use runnel_model::time::Instant;
-use runnel_proto::frame::PlainCall;
+use runnel_proto::frame::{PlainCall, PlainCalls};
 use runnel_proto::wire::Request;
 use runnel_proto::{Code, Error, NodeId, ShardId};
 use runnel_shard::context::NodeView;
@@ -380,6 +380,31 @@ impl Worker {
             if must_stop() {
                 return;
             }
+        }
+    }
+
+    /// Takes a batch of one connection's calls, unless that has not been welcomed or is closing. It must be the only worker.
+    #[inline]
+    pub(crate) fn handle_plain_calls(
+        &mut self,
+        id: ConnectionId,
+        frame: &mut PlainCalls,
+        view: &NodeView,
+        now: Instant,
+    ) {
+        if self.local.clients.all.get(&id).is_none_or(|it| it.closing || it.client.is_none()) {
+            return;
+        }
+        let mut calls = SmallVec::<[_; CALLS_AT_ONCE]>::new();
+        while calls.len() < CALLS_AT_ONCE
+            && frame.bytes() < BYTES_AT_ONCE
+            && let Some(call) = frame.next()
+        {
+            calls.push((id, call));
+        }
+        if !calls.is_empty() {
+            self.hear_from(id, now);
+            self.open_plain_calls(&calls, frame.owner, view, now);
         }
     }
 

@@ -14,7 +14,7 @@ const PING: Request = Request { kind: Some(request::Kind::Ping(Empty {})) };
 /// Each method does what [`Node`]'s of that name does.
 pub trait Broker {
     fn set_time(&mut self, now: Instant, wall: u64);
-    /// Takes the first of `requests`, which must not be empty.
+    /// Takes the first of `requests`, which must not be empty, or a few small ones together.
     fn handle_request(&mut self, id: ConnectionId, requests: &mut Items<Request>) -> Result<(), Error>;
     fn handle_ping(&mut self, id: ConnectionId);
     fn handle_peer(&mut self, from: NodeId, item: Item);
@@ -31,10 +31,7 @@ impl Broker for Node {
     }
 
     fn handle_request(&mut self, id: ConnectionId, requests: &mut Items<Request>) -> Result<(), Error> {
-        if let Some(request) = requests.next_request() {
-            self.handle_request(id, request?);
-        }
-        Ok(())
+        self.handle_requests(id, requests)
     }
 
     fn handle_ping(&mut self, id: ConnectionId) {

@@ -407,3 +407,34 @@ async fn a_trim_of_turns_has_a_bounded_headroom_above_a_quota_of_stored_bytes() 
     assert_refused(append(22_000, Some(first)).await, Code::QuotaExceeded);
     append(12_000, Some(first)).await.unwrap();
 }
+
+/// A streaming channel's sends are admitted by a way of their own. The number of workers changes ten times a second.
+#[tokio::test(flavor = "multi_thread")]
+async fn rights_quotas_and_order_hold_for_a_channel_that_has_a_handle() {
+    let guarded = Guarded::start(1, &["--workers=4", "--shuffle-workers"]);
+    let counter = async |name: &str| guarded.cluster.status(NodeId(1)).await.counters[name];
+    let alice = guarded.client(&guarded.token("alice", &talk("a/"))).await;
+    let stranger = guarded.client(&guarded.token("mallory", &talk("m/"))).await;
+    let slow = guarded.signer.clone().with_quota(Quota { bytes_per_second: 10, ..Quota::default() });
+    let mut checked = 0;
+    for round in 0.. {
+        let (rows, bob) = (counter("rows").await, sign(&slow, &format!("bob-{round}"), LONG, &talk("a/")));
+        let bob = guarded.client(&bob).await;
+        let before = [(); 3].map(|()| alice.send("a/answer", "token"));
+        futures_util::future::try_join_all(before).await.unwrap();
+
+        assert_eq!(stranger.send("a/answer", "x").await.unwrap_err().code(), Code::Forbidden);
+        let [first, second, third] = [6_000, 1, 0].map(|bytes| bob.send("a/answer", vec![b'x'; bytes]));
+        let last = first.await.unwrap();
+        for (send, expected) in [(second, Code::QuotaExceeded), (third, Code::EarlierSendRefused)] {
+            assert_eq!(send.await.unwrap_err().code(), expected);
+        }
+        assert_eq!(alice.send("a/answer", "token").await.unwrap().seq, last.seq + 1);
+        bob.close().await;
+
+        checked += u32::from(counter("rows").await >= rows + 5);
+        if checked == 10 {
+            break;
+        }
+    }
+}

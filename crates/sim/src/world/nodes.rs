@@ -454,7 +454,11 @@ impl World {
                 Input::Disconnected(connection) => broker.handle_hung_up(connection),
                 Input::Requests(connection, requests) => {
                     callers.push(connection);
-                    requests.into_iter().for_each(|request| broker.handle_request(connection, request));
+                    let frame = prost::Message::encode_to_vec(&runnel_proto::wire::ClientFrame { requests });
+                    let mut requests = runnel_proto::frame::items(bytes::Bytes::from(frame));
+                    while requests.bytes_left() > 0 {
+                        broker.handle_requests(connection, &mut requests).expect("it has just been encoded");
+                    }
                 }
                 Input::Dismissed(connection) => {
                     process.dismissed.remove(&connection);
