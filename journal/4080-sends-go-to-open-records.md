@@ -60,4 +60,23 @@ At full size, on a machine of its own, in alternating runs of 10 s after 4 s of 
 
 The last figures also have a list of locations that a busy shard uses again after a checkpoint. The kernel had cleared 0.1 to 0.2 µs worth of fresh pages for it.
 
+## Smaller steps
+
+These are one profile each of nodes with one worker, at their limit, on cores that other programs also used. The differences are no larger than the noise.
+
+| Step | Before, µs | After |
+|---|---|---|
+| The contents' packer remembers its last two pieces, and keeps its map from piece to piece | 0.11 | 0.09 |
+| Answers' and deliveries' heads are written without branches | 0.16 | 0.14 |
+
+## What did not change
+
+- **`dense`** took 90.7, 84.9 and 82.7 µs before, and 86.8, 84.2 and 85.4 after, in alternating runs of 8 s. Its entries have a few commands each, so nothing overlaps, and by an earlier profile these stages are under a quarter of it.
+- **A topic with pools,** with 1,000 channels at 100,000 messages a second, took 18.0 and 16.3 µs before, and 15.6 and 19.6 after. Those runs made 56,000, 37,000, 48,000 and 92,000 loans, which hide the copy that has gone.
+
+## What is left
+
+Most samples in `apply_commands` now lie just behind a prefetch of a session, a hold or a record. That suggests misses in the TLB, but nothing here can count them. If so, the next step is to keep a streaming channel's hold beside its record.
+Commits still go by name, locations are still listed for each message, and a checkpoint still sorts its runs. Each is about 0.1 µs.
+
 **Neither build holds 3M, and these stages still take about four times their roofline.**

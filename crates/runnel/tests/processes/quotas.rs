@@ -415,7 +415,7 @@ async fn rights_quotas_and_order_hold_for_a_channel_that_has_a_handle() {
     let counter = async |name: &str| guarded.cluster.status(NodeId(1)).await.counters[name];
     let alice = guarded.client(&guarded.token("alice", &talk("a/"))).await;
     let stranger = guarded.client(&guarded.token("mallory", &talk("m/"))).await;
-    let slow = guarded.signer.clone().with_quota(Quota { bytes_per_second: 10, ..Quota::default() });
+    let slow = guarded.signer.clone().with_quota(Quota { bytes_per_second: 100, ..Quota::default() });
     let mut checked = 0;
     for round in 0.. {
         let (rows, bob) = (counter("rows").await, sign(&slow, &format!("bob-{round}"), LONG, &talk("a/")));
@@ -424,7 +424,7 @@ async fn rights_quotas_and_order_hold_for_a_channel_that_has_a_handle() {
         futures_util::future::try_join_all(before).await.unwrap();
 
         assert_eq!(stranger.send("a/answer", "x").await.unwrap_err().code(), Code::Forbidden);
-        let [first, second, third] = [6_000, 1, 0].map(|bytes| bob.send("a/answer", vec![b'x'; bytes]));
+        let [first, second, third] = [6_000, 6_000, 0].map(|bytes| bob.send("a/answer", vec![b'x'; bytes]));
         let last = first.await.unwrap();
         for (send, expected) in [(second, Code::QuotaExceeded), (third, Code::EarlierSendRefused)] {
             assert_eq!(send.await.unwrap_err().code(), expected);
