@@ -513,12 +513,8 @@ impl Leading<'_> {
             self.cx.proposals.push_limited(command, leave, due);
         }
         if has_messages {
-            let (time, clock) = (self.cx.time(), &self.cx.view.clock);
-            self.cx.proposals.note_doubt(
-                time,
-                clock.doubt_of_dates(time, now),
-                clock.lag_of_dates(time, now),
-            );
+            let (time, doubt, leap) = self.cx.date_of_messages();
+            self.cx.proposals.note_doubt(time, doubt, leap);
         }
         self.cx.note_activity();
         Ok(())

@@ -119,8 +119,7 @@ impl Leading<'_> {
         if !is_usual {
             return None;
         }
-        let (time, now, clock) = (self.cx.time(), self.cx.now, &self.cx.view.clock);
-        let (doubt, leap) = (clock.doubt(time, now), clock.lag_of_dates(time, now));
+        let (time, doubt, leap) = self.cx.date_of_messages();
         let [message, fields] = [(); 2].map(|()| self.cx.local.clients.spare_buffers.take());
         // Asking for the time may have stopped it.
         (!self.cx.term.stands_still()).then_some(Batch { owner, time, doubt, leap, message, fields })

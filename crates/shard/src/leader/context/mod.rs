@@ -71,6 +71,13 @@ impl LeaderContext<'_> {
         self.term.time(&self.state.summary, &self.view.clock, self.local.wall, self.now)
     }
 
+    /// The time that a message gets now, and what [`Proposals::note_doubt`] must be told of it.
+    #[inline]
+    pub fn date_of_messages(&mut self) -> (LogTime, u64, u64) {
+        let (time, clock) = (self.time(), &self.view.clock);
+        (time, clock.doubt_of_dates(time, self.now), clock.lag_of_dates(time, self.now))
+    }
+
     /// See [`Term::running_time`].
     pub fn running_time(&mut self) -> LogTime {
         self.term.running_time(self.state.summary.time, &self.view.clock, self.local.wall, self.now)
