@@ -558,21 +558,6 @@ async def test_no_request_gets_another_router_s_turns(
         assert answer == "2" if count == 1 else "ambiguous" in answer
 
 
-async def test_a_mounted_router_says_how_to_run_its_lifespan(
-    cluster: Cluster, topic: str, caplog: pytest.LogCaptureFixture
-) -> None:
-    inner = FastAPI()
-    inner.include_router(router(None, authorize="everybody", topic=topic, connect=cluster.client))
-    lifespan: Any = inner.router.lifespan_context
-    advised = FastAPI(lifespan=lambda _: lifespan(inner))
-    for outer, status in [(FastAPI(), 500), (advised, 202)]:
-        outer.mount("/api", inner)
-        async with serving(outer) as http, http.post("/api/c/messages", json={"content": "?"}) as response:
-            assert response.status == status
-    assert "lifespan has not run" in caplog.text
-    caplog.clear()
-
-
 async def test_a_repeated_stop_with_a_key_ends_no_second_turn(
     cluster: Cluster, topic: str, turns: Turns
 ) -> None:

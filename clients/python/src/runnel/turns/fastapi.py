@@ -8,8 +8,6 @@ import functools
 import json
 import logging
 import re
-import signal
-import threading
 from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine, Iterator
 from pathlib import Path
 from typing import Any, Literal
@@ -25,6 +23,7 @@ from ..wire.codes import Code
 from ._access import Access
 from ._access import Authorize as Authorize
 from ._attempt import Handler
+from ._lifespan import LateLifespan, set_by_sigterm
 from ._link import encode
 from ._recheck import note_arrivals
 from ._tracing import active_headers
@@ -46,10 +45,6 @@ log = logging.getLogger("runnel")
 # The module that a page imports. `router` serves it, and a static file server can do so too.
 BROWSER_JS = Path(__file__).with_name("browser.js")
 _FORWARDED_HEADERS = ("traceparent", "tracestate")
-_NO_LIFESPAN = (
-    "the router's lifespan has not run, as in a mounted application; include it in the outermost one, "
-    "or give that `lifespan=lambda _: inner.router.lifespan_context(inner)`"
-)
 _MAX_PAGE_TURNS = 100
 # The piece of events which says that a conversation has begun under the name. It may be somebody else's.
 _BEGUN = b": begun\n\n"
@@ -147,7 +142,7 @@ def router(
             stop = asyncio.Event()
             serving = asyncio.create_task(serve(handler, stop)) if handler else None
             try:
-                with _set_by_sigterm(stop):
+                with set_by_sigterm(stop):
                     yield {"turns": shared}
             finally:
                 shared.running.remove(entry)
@@ -162,13 +157,15 @@ def router(
             handle = super().get_route_handler()
 
             async def handle_with_turns(request: Request) -> Response:
-                if not hasattr(routes, "turns"):
-                    raise RuntimeError(_NO_LIFESPAN)
+                if not hasattr(routes, "turns") or late.is_left_behind:
+                    with _http_errors():
+                        await late.start(request.app)
                 request.state.turns = routes.turns
                 return await handle(request)
 
             return handle_with_turns
 
+    late = LateLifespan(lifespan)
     routes = TurnsRouter(lifespan=lifespan, route_class=Route)
 
     @routes.get("/browser.js", include_in_schema=False)
@@ -231,27 +228,6 @@ def router(
             )
 
     return routes
-
-
-@contextlib.contextmanager
-def _set_by_sigterm(stop: asyncio.Event) -> Iterator[None]:
-    """A web server ends the lifespan only after its connections, and no turn may begin meanwhile."""
-    servers_handler, loop = signal.getsignal(signal.SIGTERM), asyncio.get_running_loop()
-    if not callable(servers_handler) or threading.current_thread() is not threading.main_thread():
-        yield
-        return
-
-    def handle(number: int, frame: Any) -> None:
-        if not loop.is_closed():
-            loop.call_soon_threadsafe(stop.set)
-        servers_handler(number, frame)
-
-    signal.signal(signal.SIGTERM, handle)
-    try:
-        yield
-    finally:
-        if signal.getsignal(signal.SIGTERM) is handle:
-            signal.signal(signal.SIGTERM, servers_handler)
 
 
 def _last_in(request: Request) -> int | None:
