@@ -200,6 +200,7 @@ test("a lasting 429 postpones the turn for its Retry-After, and a passing one do
 test("an image reaches the model as an image, and one that it refuses fails no later turn", async (t) => {
   let takesImages = true;
   const stage = await Stage.open(t, cluster.servers, (prompt) => {
+    if (questionIn(prompt) === "Outage") return { status: 503, headers: { "retry-after": "0" } };
     if (hasImage(prompt) && !takesImages) return { status: 400 };
     return questionIn(prompt) === "Look" && !isAfterTools(prompt) ? [{ call: "look" }] : ["Fine."];
   });
@@ -218,6 +219,7 @@ test("an image reaches the model as an image, and one that it refuses fails no l
     type: "image_url",
     image_url: { url: "data:image/png;base64,iVBORw0KGgo=" },
   });
+  deepEqual(await ask("Outage", "failed"), [true, true, true]);
   deepEqual(await ask("Look", "completed"), [true, true, false]);
   deepEqual(runs, ["look"]);
   deepEqual(await ask([IMAGE], "failed"), [true, true]);
@@ -374,8 +376,9 @@ test("reasoning, sources, files and a provider's own tools are played back, and 
   const photo = { type: "file", mediaType: "image/png", data: bytes } as const;
   const toModelOutput = () => ({ type: "content", value: [photo] });
   const tools = { camera: noting([], "camera", { needsApproval: true, toModelOutput }) };
-  await stage.serve((turn) => run(turn, { model, tools }));
+  await stage.serve((turn) => run(turn, { model, tools, showSources: turn.attempt > 1 }));
   await stage.turns.send("c", "Go");
+  ok(!JSON.stringify(await stage.reaches("c", "waiting")).includes("source.test"));
   await replyTo(stage, true);
   const { parts, usage } = await stage.reaches("c", "completed");
   await stage.turns.send("c", "Again");
@@ -396,4 +399,31 @@ test("reasoning, sources, files and a provider's own tools are played back, and 
   match(prompts[1]!, /"signature":"s".*secret page/);
   for (const prompt of prompts.slice(1))
     match(prompt, /"type":"content".*"data":{"type":"data","data":"AQID"}/);
+});
+
+test("a bad file in a stopped turn, and another handler's parts, fail no later turn", async (t) => {
+  const stage = await Stage.open(t, cluster.servers, () => ["Fine."]);
+  t.mock.method(console, "warn", () => {});
+  await stage.serve(async function* (turn) {
+    if (turn.content === "Hi") return yield* run(turn, { model: stage.model });
+    yield { type: "tool_call", id: "1", name: "own", arguments: null };
+    yield { type: "tool_result", id: "1", state: "done", result: "own result" };
+    await turn.wait("for ever");
+  });
+  const sources = [
+    { type: "url", value: "data:" },
+    { type: "url", value: "data:image/png;base64" },
+    { type: "url", value: "data:text/plain,%" },
+    { type: "url", value: "s3://bucket/key" },
+    { type: "data", value: "not base64 !", mimeType: "text/plain" },
+    { type: "data", value: "not base64 !" },
+    { type: "data", value: "", mimeType: "" },
+  ];
+  for (const [index, source] of sources.entries()) {
+    await stage.turns.send(`c${index}`, [{ type: "image", source }]);
+    await stage.reaches(`c${index}`, "waiting");
+    await stage.turns.send(`c${index}`, "Hi", { whenBusy: "interrupt" });
+    await stage.reaches(`c${index}`, "completed");
+    deepEqual(resultsIn(stage.prompts.at(-1)!), ["own result"]);
+  }
 });

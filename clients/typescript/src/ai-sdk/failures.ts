@@ -1,6 +1,6 @@
 /** What a model's error means for its turn. */
 
-import { DownloadError, InvalidDataContentError, RetryError, UnsupportedFunctionalityError } from "ai";
+import { DownloadError, RetryError } from "ai";
 
 import { Postpone } from "../turns/attempt.js";
 import { isObject } from "./content.js";
@@ -21,12 +21,13 @@ function causesOf(error: unknown): Record<string, unknown>[] {
   return causes;
 }
 
-/** Whether an image or a file in the prompt may be why the request has failed. */
-export function isRefusal(error: unknown): boolean {
-  const kinds = [DownloadError, InvalidDataContentError, UnsupportedFunctionalityError];
-  return causesOf(error).some(
-    (it) => BAD_INPUT.includes(it.statusCode) || kinds.some((kind) => kind.isInstance(it)),
-  );
+/**
+ * Whether an image or a file may be why a request has failed. The SDK and its providers throw all kinds of errors as they
+ * download and convert those, so only a provider's own answer, or a failure to reach it, speaks against that.
+ */
+export function mayBeRefusal(error: unknown): boolean {
+  const answer = causesOf(error).find((it) => "statusCode" in it);
+  return !answer || DownloadError.isInstance(answer) || BAD_INPUT.includes(answer.statusCode);
 }
 
 /** A rate limit that has outlasted the SDK's retries postpones the turn, for as long as `Retry-After` says. */

@@ -18,7 +18,7 @@ import * as limits from "../limits.js";
 import type { Turn } from "../turns/attempt.js";
 import type { Part } from "../turns/browser.js";
 import { Calls, type Outcome, modelOutputOf } from "./calls.js";
-import { isRefusal, postponementFor } from "./failures.js";
+import { mayBeRefusal, postponementFor } from "./failures.js";
 import type { CallPart } from "./parts.js";
 import { messagesOf, withoutEarlierMedia } from "./prompt.js";
 import { Responses } from "./responses.js";
@@ -49,6 +49,8 @@ export type RunOptions<Tools extends ToolSet = ToolSet> = Omit<
   name?: string;
   /** The tools whose results and errors every reader of the conversation sees, or true for all. By default none. */
   showResults?: boolean | readonly (keyof NoInfer<Tools> & string)[];
+  /** Whether readers see the model's sources, which can tell what a provider's search has found. Default false. */
+  showSources?: boolean;
   /** A call that nobody has approved after so many milliseconds is denied. Default 7 days. */
   approvalTimeout?: number;
 };
@@ -71,14 +73,15 @@ interface Round {
   open: Map<string, CallPart>;
   /** The ids of the SDK's requests for approval, by the calls' ids. */
   approvals: Map<string, string>;
-  /** Whether readers have had any of its last step. */
-  hasBegun: boolean;
+  /** Whether it has failed between preparing a prompt and the start of the model's response. */
+  hasFailedToAsk: boolean;
 }
 
 class Run {
   readonly #turn: Turn;
-  readonly #options: Omit<RunOptions, "name" | "showResults" | "approvalTimeout">;
+  readonly #options: Omit<RunOptions, "name" | "showResults" | "showSources" | "approvalTimeout">;
   readonly #showResults: NonNullable<RunOptions["showResults"]>;
+  readonly #showSources: boolean;
   readonly #calls: Calls;
   readonly #responses: Responses;
   /** The names of the calls' tools, by the calls' ids. */
@@ -86,11 +89,15 @@ class Run {
   /** Whether the last text would run into that of the next response. */
   #isMidWord = false;
 
-  constructor(turn: Turn, { name = "ai", showResults = false, approvalTimeout, ...options }: RunOptions) {
+  constructor(
+    turn: Turn,
+    { name = "ai", showResults = false, showSources, approvalTimeout, ...options }: RunOptions,
+  ) {
     limits.name("a run's name", name, 1);
     if (typeof showResults !== "boolean" && !Array.isArray(showResults))
       throw new TypeError("`showResults` must be true, false or a list of tools' names");
     [this.#turn, this.#options, this.#showResults] = [turn, options, showResults];
+    this.#showSources = showSources === true;
     this.#calls = new Calls(turn, name, approvalTimeout === undefined ? {} : { timeout: approvalTimeout });
     this.#responses = new Responses(turn, name, this.#calls);
   }
@@ -98,12 +105,13 @@ class Run {
   async *answer(): AsyncGenerator<Part, void> {
     let messages: ModelMessage[] | undefined = this.#options.messages ?? messagesOf(this.#turn);
     while (messages) {
-      const round: Round = { messages, open: new Map(), approvals: new Map(), hasBegun: false };
+      const round: Round = { messages, open: new Map(), approvals: new Map(), hasFailedToAsk: false };
       try {
         yield* this.#stream(round);
       } catch (error) {
         // An earlier turn's image that the model refuses would otherwise fail every later turn.
-        messages = isRefusal(error) && !round.hasBegun ? withoutEarlierMedia(round.messages) : undefined;
+        messages =
+          round.hasFailedToAsk && mayBeRefusal(error) ? withoutEarlierMedia(round.messages) : undefined;
         if (!messages) throw postponementFor(error, this.#turn.attempt) ?? error;
         console.warn("runnel: a model is asked again without earlier images and files: %s", String(error));
         continue;
@@ -119,6 +127,7 @@ class Run {
       this.#calls,
     ];
     const ending = new AbortController();
+    let unanswered = 0;
     const result = streamText({
       ...this.#options,
       messages: round.messages,
@@ -131,22 +140,25 @@ class Run {
         const messages = await calls.withOutcomes(step.messages);
         const own = await prepareStep?.({ ...step, messages });
         round.messages = own?.messages ?? messages;
+        unanswered++;
         return { ...own, messages: round.messages, model: this.#responses.stepped(own?.model ?? step.model) };
       },
     });
     try {
       let isNewResponse = true;
       for await (const event of calls.onceStored(result.stream)) {
-        if (event.type === "error") throw event.error;
+        if (event.type === "error") {
+          round.hasFailedToAsk = unanswered > 0;
+          throw event.error;
+        }
         if (event.type === "abort") throw new Error(`the model's answer was aborted: ${event.reason}`);
-        if (event.type === "finish-step") [isNewResponse, round.hasBegun] = [true, false];
+        if (event.type === "start-step") [isNewResponse, unanswered] = [true, unanswered - 1];
         const part = await this.#partOf(event, round);
         if (!part) continue;
         if (part.type === "text") {
           if (isNewResponse && this.#isMidWord) yield { type: "text", text: "\n\n", break: true };
           [isNewResponse, this.#isMidWord] = [false, /\S/.test(part.text!.slice(-1))];
         }
-        round.hasBegun ||= part.type !== "tool_result";
         yield part;
       }
       const last = await result.finalStep;
@@ -171,6 +183,7 @@ class Run {
         return { type: "file", mediaType, url: `data:${mediaType};base64,${base64}` };
       }
       case "source": {
+        if (!this.#showSources) return undefined;
         const { id: sourceId, sourceType, providerMetadata: _, ...source } = event;
         return { ...source, type: `source-${sourceType}`, sourceId };
       }

@@ -46,9 +46,9 @@ function toolOf(turn: TurnState, call: CallPart, result: ResultPart | undefined,
     ...(call.provider_executed && { providerExecuted: true }),
   };
   if (result) {
-    const { state = "output-available", shown = result.result ?? null } = result;
-    if (state === "output-available") return { ...part, state, output: shown };
+    const { state, shown = result.result ?? null } = result;
     if (state === "output-denied") return { ...part, state, approval: { id: call.id, approved: false } };
+    if (state !== "output-error") return { ...part, state: "output-available", output: shown };
     return { ...part, state, errorText: typeof shown === "string" ? shown : "The tool has failed." };
   }
   if (turn.ended_at !== null)

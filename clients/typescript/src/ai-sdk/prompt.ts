@@ -7,7 +7,7 @@ import type { AssistantContent, FilePart, ModelMessage, TextPart, ToolResultPart
 import type { Turn } from "../turns/attempt.js";
 import type { Part } from "../turns/browser.js";
 import { type Outcome, modelOutputOf } from "./calls.js";
-import { userMessageOf } from "./content.js";
+import { isObject, userMessageOf } from "./content.js";
 import { type ResultPart, isCall, resultsByCall } from "./parts.js";
 
 /** The turn's history and its message. A failed turn's images and files are left out, as they may be why it failed. */
@@ -47,11 +47,7 @@ function answerOf(turnId: string, parts: readonly Part[]): ModelMessage[] {
     const toolCallId = createHash("sha256").update(`${turnId}/${index}`).digest("hex").slice(0, 9);
     const call = { toolCallId, toolName: part.name };
     // A call whose arguments were no JSON has them as text, which models refuse.
-    said.push({
-      type: "tool-call",
-      ...call,
-      input: typeof part.arguments === "object" ? part.arguments : {},
-    });
+    said.push({ type: "tool-call", ...call, input: isObject(part.arguments) ? part.arguments : {} });
     results.push({ type: "tool-result", ...call, output: outputOf(resultOf.get(part)!) });
   }
   endResponse();
@@ -59,7 +55,9 @@ function answerOf(turnId: string, parts: readonly Part[]): ModelMessage[] {
 }
 
 function outputOf({ state, result = null }: ResultPart): ToolResultPart["output"] {
-  if (state && result) return modelOutputOf(result as Outcome);
+  // Another handler's parts may have a `state` of their own.
+  if (state && isObject(result) && isObject(result.forModel))
+    return modelOutputOf(result as unknown as Outcome);
   return { type: "text", value: typeof result === "string" ? result : JSON.stringify(result) };
 }
 
