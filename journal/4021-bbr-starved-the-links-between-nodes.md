@@ -73,6 +73,28 @@ It shortened the tail without a fault. But a node's leaders can go only to its t
 Healthy successors with 8 to 12 leaders were among the slowest nodes in series 2 and 3. A rule that can do that should not be the default, so it is taken back.
 The last column also had the most steal and the cost of packing, and I can't say how much is whose.
 
+## The table afterwards
+
+Series 4 ran `1260ab8e`, give or take the commits of two minutes. It has Reno, and also rows and packing, which `388f9cfb` lacks. The least times are those of 4020: 7 ms, and a p99 of 24.
+
+| Series 4: 90 s | New, run first | `388f9cfb` | New with `--no-packing` |
+|---|---|---|---|
+| Before the fault: p50; p99; worst window | 59; 1,153; 1,870 ms | 60; 906; 2,268 ms | 58; 557; 691 ms |
+| The zone is away: p50; worst window | 70; 1,605 ms | 73; 1,157 ms | 60; 261 ms |
+| After its return | 79; 930 ms | 72; 2,856 ms | 59; 1,143 ms |
+| **Failed sends** | **1,267,647** | 699 | **188,615** |
+| A shard's longest wait at the loss: half; 90%; last | 0.63; 2.9; 6.4 s | 0.63; 1.6; 3.3 s | 0.45; 1.6; 3.0 s |
+| After the return | 0.77; 2.4; 11.3 s | 1.03; 1.3; 9.9 s | 1.08; 3.1; 7.5 s |
+| A node that was away leads its shards again | 21; 29; 36 s | 21; 28; 28 s | 22; 32; 36 s |
+| The median node before the fault, in cores: workers; tunnel; idle; stolen | 0.98; 1.15; 0.91; 0.25 | 0.80; 1.18; 0.93; 0.30 | 0.85; 1.17; 0.89; 0.30 |
+| Its workers wait for a core; its commit takes | 0.59; 28 ms | 0.53; 32 ms | 0.55; 27 ms |
+| The node with most of the slowest 1% then: its share; its stolen cores | 97%; 2.4 | 60%; 1.3 | 36%; 1.8 |
+| Nodes' CPU for a message; bytes between zones | 13.6 µs; 313 B | 11.6 µs | 12.2 µs; 394 B |
+
+**This is not a clear gain. Without packing the tail is shorter, but both new runs failed more sends.** The old build's quantiles include waits that the new one's clients gave up, which flatters the new.
+I suspect that Reno moves a slow node's backlog from its sockets to its input, where the node asks clients to slow down and they refuse sends. That is not traced, and the slowest machines were slower in the new runs.
+Packing took 0.11 and 0.13 cores of the workers in series 3 and 4, and its run failed far more sends in both. So the handover may have had less of the blame in series 3 than I gave it.
+
 ## What stands in the way
 
 1. **The machines.** Even a bare echo of this many packets has a p99 of 150 to 318 ms, and it is sound only at a seventh of them. Each series had nodes with over 2 of 4 cores stolen.
@@ -81,4 +103,4 @@ The last column also had the most steal and the cost of packing, and I can't say
 4. **Clients' packets,** which are seven of eight. Writing every 10 ms took a quarter off the median in two series, and `flush_interval` does that today.
    Gateways were not built. A fifth of the connections, without a gateway's two further crossings, took the median from 106 to 47 ms, and left the tail with the slow machine.
 
-The trials are in the commits from `FIRST` to `LAST`. `TRIALS` has the gathering, the second worker and the earlier handback.
+The trials are in the commits from `2458992a` to `aadf7972`. `1a0ac06b` has the gathering, the second worker and the earlier handback.
