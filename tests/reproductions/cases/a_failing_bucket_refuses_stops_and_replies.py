@@ -53,8 +53,14 @@ async def main() -> None:
             require(time.time() < end, "No pack was written.")
             await asyncio.sleep(0.2)
         await asyncio.to_thread(cluster.cli, "cluster", "erase", check=True)
+        serving.cancel()
+        await asyncio.wait([serving])
 
+    # The first client remembers the conversations, and would not need the bucket.
+    async with runnel.Client(cluster.servers) as client:
         bucket.failure = (503, b"")
+        turns = await Turns.open(client)
+        serving = asyncio.create_task(turns.serve(answer))
         reads = await asyncio.gather(*map(turns.read, wanted), return_exceptions=True)
         require(all(isinstance(it, runnel.Error) for it in reads), "A conversation has not moved.")
         await write(turns, "failing")
