@@ -7,7 +7,7 @@ import { type UIMessage, isToolUIPart, tool } from "ai";
 import { z } from "zod";
 
 import { run } from "../dist/ai-sdk/index.js";
-import type { RunnelChat } from "../dist/ai-sdk/react.js";
+import { RunnelChat } from "../dist/ai-sdk/react.js";
 import { LocalCluster } from "../dist/testing.js";
 import { NEVER, type Reply, Stage, linesOf, questionIn } from "./ai-sdk-stage.js";
 import { PATIENCE_MS, PROGRAM, until } from "./cluster.js";
@@ -152,7 +152,7 @@ test("a message that is queued behind an approval waits for it, unless it has re
   void chat.sendMessage({ text: "Pay" });
   await shows(chat, "streaming", "user: Pay", "assistant: So ");
   void chat.sendMessage({ text: "Next" });
-  await until(() => chat.conversation.turns.length === 2);
+  await until(() => chat.conversation!.turns.length === 2);
   release();
   await shows(chat, "ready", "user: Pay", "assistant: So [tool-pay approval-requested]", "user: Next");
   const { id } = chat.messages[1]!.parts.find(isToolUIPart)!.approval!;
@@ -229,4 +229,12 @@ test("a failed answer, a refused message and a refused reader are errors, and `r
   equal(chat.status, "error");
   await chat.sendMessage({ text: "Three" });
   await shows(chat, "ready", ...lines, "user: Three", "assistant: Re Three");
+});
+
+test("a chat that is not open, as on a server or after its page has gone, makes no request", async (t) => {
+  const fetch = t.mock.fn(() => NEVER);
+  const chat = new RunnelChat("/api/chat/c", { fetch });
+  t.after(() => chat.dispose());
+  await chat.stop();
+  deepEqual([chat.conversation, chat.messages, fetch.mock.callCount()], [undefined, [], 0]);
 });

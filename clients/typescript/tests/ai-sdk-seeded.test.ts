@@ -118,8 +118,8 @@ async function play(t: TestContext, seed: number): Promise<Judge["counts"]> {
   const catchUp = (tab: RunnelChat) =>
     until(async () => {
       const cursorsOf = (turns: { cursor: string }[]) => `${turns.map(({ cursor }) => cursor)}`;
-      const isSent = tabs.every(({ conversation }) => !conversation.pending.length);
-      return isSent && cursorsOf(await stage.turns.read("c")) === cursorsOf(tab.conversation.turns);
+      const isSent = tabs.every(({ conversation }) => !conversation!.pending.length);
+      return isSent && cursorsOf(await stage.turns.read("c")) === cursorsOf(tab.conversation!.turns);
     });
   async function ask(tab: RunnelChat, isEdit: boolean): Promise<void> {
     await catchUp(tab);
@@ -165,7 +165,7 @@ async function play(t: TestContext, seed: number): Promise<Judge["counts"]> {
     // On a busy machine, few answers would otherwise get as far as their tools.
     if (!random(3))
       await until(() => tabs.every(({ status }) => status === "ready" || status === "error")).catch(() =>
-        fail(JSON.stringify(tabs.map((it) => [it.status, it.conversation.turns.slice(-3)]))),
+        fail(JSON.stringify(tabs.map((it) => [it.status, it.conversation!.turns.slice(-3)]))),
       );
   }
 

@@ -95,7 +95,7 @@ export class Stage {
     const chat = new RunnelChat(`http://app.test/${conversation}`, { fetch, ...options });
     chat.open();
     this.#tabs.push(chat);
-    await until(() => chat.conversation.connection !== "connecting");
+    await until(() => chat.conversation!.connection !== "connecting");
     return chat;
   }
 

@@ -54,21 +54,21 @@ export class RunnelChat<Message extends UIMessage = UIMessage> extends Chat<Mess
       await abort();
     };
     this.addToolApprovalResponse = async ({ id, approved, reason }) => {
-      const turn = this.conversation.turns.find((it) => approvalIdOf(it) === id);
+      const turn = this.#transport.conversation.turns.find((it) => approvalIdOf(it) === id);
       if (turn) await this.#reply(turn, { approved, reason });
       else this.#fail(new HttpError(409, "the call is not waiting for approval"));
     };
     this.addToolOutput = this.addToolResult = async ({ toolCallId, state, output, errorText }) => {
-      const turn = this.conversation.current;
+      const turn = this.#transport.conversation.current;
       if (turn)
         this.#outputs.set(keyOf(turn, toolCallId), state === "output-error" ? { errorText } : { output });
       this.#show();
     };
   }
 
-  /** The stored turns of all branches, and the state of the connection. */
-  get conversation(): Conversation {
-    return this.#transport.conversation;
+  /** The stored turns of all branches, and the state of the connection. A server that renders the page has none. */
+  get conversation(): Conversation | undefined {
+    return this.#transport.isOpen ? this.#transport.conversation : undefined;
   }
 
   /** Loads the conversation and follows it, until `dispose` or a refusal, such as a 403. This stops no answer. */
@@ -99,7 +99,7 @@ export class RunnelChat<Message extends UIMessage = UIMessage> extends Chat<Mess
   }
 
   #serveToolRequest(): void {
-    const turn = this.conversation.current;
+    const turn = this.#transport.conversation.current;
     const request = turn?.wait?.prompt;
     if (!turn || !isObject(request) || request.type !== TOOL_REQUEST) return;
     const key = keyOf(turn, request.id);
@@ -107,7 +107,7 @@ export class RunnelChat<Message extends UIMessage = UIMessage> extends Chat<Mess
     this.#outputs.delete(key);
     this.#announced.add(key);
     if (output) return void this.#reply(turn, output);
-    if (!isNew || this.conversation.pendingReply(turn) !== undefined) return;
+    if (!isNew || this.#transport.conversation.pendingReply(turn) !== undefined) return;
     const toolCall = { toolCallId: request.id, toolName: request.name, input: request.arguments };
     Promise.resolve()
       .then(() => this.#options.onToolCall?.({ toolCall } as never))
@@ -115,7 +115,7 @@ export class RunnelChat<Message extends UIMessage = UIMessage> extends Chat<Mess
   }
 
   async #reply(turn: TurnState, value: object): Promise<void> {
-    await this.conversation.reply(turn, value).catch((error) => this.#fail(error));
+    await this.#transport.conversation.reply(turn, value).catch((error) => this.#fail(error));
   }
 
   #fail(error: unknown): void {

@@ -102,6 +102,7 @@ export class Transport implements ChatTransport<UIMessage> {
     // As in the SDK, a new message takes the place of an approval that is open, unless the message is refused.
     const waiting = conversation.turns.find((turn) => this.#isWaiting(turn));
     if (waiting) this.#stopped.add(waiting.id);
+    this.#stopped.delete(id);
     const sending = conversation.send(content, id, parent);
     const stream = this.#follow(id);
     try {
@@ -122,7 +123,8 @@ export class Transport implements ChatTransport<UIMessage> {
 
   /** Stops the turns that are unfinished or on their way, wherever they run. */
   async stop(isMeant: (id: string) => boolean = () => true): Promise<void> {
-    const { conversation } = this;
+    const conversation = this.#conversation;
+    if (!conversation) return;
     const ids = [
       ...conversation.turns.filter(({ ended_at }) => ended_at === null),
       ...conversation.pending.filter(({ status }) => status !== "failed"),
