@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import asyncio
 import json
+import subprocess
 import sys
 from collections.abc import AsyncIterator
 from pathlib import Path
@@ -70,6 +71,10 @@ async def reaches(turns: Turns, *expected: str) -> None:
 
 async def is_consumed(client: runnel.Client, topic: str, group: str = "billing") -> bool:
     return not [it async for it in client.channels(topic=f"{topic}.feed", group=group, unread=True)]
+
+
+async def is_committed(client: runnel.Client, topic: str) -> bool:
+    return not (await client.inspect("c", topic=topic)).groups["default"].unread
 
 
 async def close_outboxes(client: runnel.Client, topic: str) -> None:
@@ -499,7 +504,21 @@ async def test_a_feed_that_refuses_events_delays_no_turn(
     await turns.send("c", "?")
     spawn(turns.serve(answer))
     await until(lambda: caplog.text.count("takes no event") > 2)
-    assert await statuses(turns) == ["completed", "completed"]
+    await reaches(turns, "completed", "completed")
+
+
+async def test_a_purge_spares_the_outboxes(
+    cluster: Cluster, client: runnel.Client, topic: str, turns: Turns, store: Store, spawn: Spawn
+) -> None:
+    await client.admin.set_topic(f"{topic}.feed", max_message_bytes=10)
+    spawn(turns.serve(answer))
+    id = await turns.send("c", "?")
+    await reaches(turns, "completed")
+    await until(lambda: is_committed(client, topic))
+    purge = [PROGRAM, "channel", "purge", ".", "--force", "--topic", topic]
+    await asyncio.to_thread(subprocess.run, purge, env=cluster.environment(), check=True)
+    await client.admin.set_topic(f"{topic}.feed", max_message_bytes=10_000)
+    assert [it["id"] for it in await store.gets(1)] == [id]
 
 
 @pytest.mark.parametrize("is_server_lost", [False, True])

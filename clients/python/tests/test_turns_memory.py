@@ -20,6 +20,7 @@ from typing import Any
 import pytest
 from cluster import PATIENCE, PROGRAM, Cluster, until
 from test_turns_feed_model import NAMES, Node, World, answer, command, node, play  # noqa: F401
+from turns_kit import background
 
 import runnel
 from runnel.turns import Turn, Turns
@@ -203,3 +204,32 @@ async def test_other_records_at_a_remembered_position_mislead_nobody(
                 await turns.send("send", "?", parent="b")
             await turns.send("send", "?", id="b")
             assert [it["id"] for it in await rival.read("send")] == ["a", "x", "b"]
+
+
+async def test_a_server_gets_the_headers_that_an_earlier_token_did_not(node: Node, clean_loop: None) -> None:  # noqa: F811
+    def token(flags: str) -> str:
+        return command("token", "create", "app", *flags.split(), "--topic", "*").strip()
+
+    async def tell_headers(turn: Turn) -> AsyncIterator[str]:
+        yield turn.headers.get("tenant", "none")
+
+    async def may_consume() -> bool:
+        try:
+            await client.send("probe", "?")
+        except runnel.Error:
+            return False
+        return True
+
+    async def is_answered() -> bool:
+        return (await turns.read("c"))[0]["status"] == "completed"
+
+    tokens = [token("--read --expires 8s")]
+    async with runnel.Client(token=token("--admin"), timeout=PATIENCE) as ops, background() as spawn:
+        await (turns := await Turns.open(ops)).send("c", "?", headers={"tenant": "ada"})
+        async with runnel.Client(token=lambda: tokens[-1], timeout=PATIENCE) as client:
+            await Turns(client, "turns").read("c")
+            tokens.append(token("--read --send --consume"))
+            await until(may_consume)
+            spawn(Turns(client, "turns").serve(tell_headers))
+            await until(is_answered)
+        assert (await turns.read("c"))[0]["text"] == "ada"

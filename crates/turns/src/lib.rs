@@ -27,4 +27,5 @@ mod transcript;
 mod watched;
 
 pub use engine::Engine;
+pub use feed::outbox::number_of as outbox_number;
 pub use io::Event;

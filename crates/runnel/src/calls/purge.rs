@@ -2,7 +2,7 @@
 
 use anyhow::{Context, Result, bail};
 use futures_util::future::join_all;
-use runnel_client::{Channel, ChannelInfo, Client, Code, Error, Failure};
+use runnel_client::{Channel, ChannelInfo, Client, Code, Error, Failure, outbox_number};
 use serde_json::json;
 
 use super::connection::{Connection, Named};
@@ -101,7 +101,10 @@ async fn purge_topic(
         }
     };
     let mut listing = client.list(topic, &args.prefix);
-    while let Some(page) = listing.next_page().await? {
+    let has_outboxes = client.ready().await?.is_named_for_outputs(topic);
+    while let Some(mut page) = listing.next_page().await? {
+        // An outbox has events of every user's turns, which the feed has yet to take.
+        page.retain(|info| !has_outboxes || outbox_number(&info.name).is_none());
         let mut failed = None;
         for (info, outcome) in page.iter().zip(join_all(page.iter().map(delete)).await) {
             let (count, result) = match outcome {

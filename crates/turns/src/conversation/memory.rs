@@ -130,6 +130,16 @@ impl Memory {
         ((*own, *own_generation) == (message, generation)).then(|| listed.clone())
     }
 
+    /// A token without `consume` is given messages without their headers, and nothing shows that. So a server that begins
+    /// must not answer a turn that an earlier token has read.
+    pub fn forget_unfinished(&mut self, topic: &str) {
+        let unfinished =
+            self.entries.iter().filter(|(key, it)| key.0 == topic && it.transcript.current().is_some());
+        for key in Vec::from_iter(unfinished.map(|(key, _)| key.clone())) {
+            self.forget(&key);
+        }
+    }
+
     pub fn forget(&mut self, key: &Key) -> Option<Entry> {
         let entry = self.entries.remove(key)?;
         self.by_use.remove(&entry.used_at);

@@ -59,6 +59,7 @@ pub async fn serve(topic: Topic, call: u64, control: Watched<Control>, settings:
     let server = &Server { topic, call, settings };
     let Topic { io, name, .. } = &server.topic;
     lock(&server.topic.registry).keep.insert(name.clone(), server.settings.keep);
+    lock(&server.topic.registry).memory.forget_unfinished(name);
     // A loan must deliver a stop, however many records come before it.
     let pool = Pool::new().in_topic(name.clone()).room(server.settings.concurrency).turn(u32::MAX);
     let member = io.join(pool.deadline(server.deadline()).keeping_alive(), Some(name.clone()));
