@@ -386,3 +386,6 @@ When you add an entry, add one line for it to the list where it belongs.
 - [4190](4190-the-ai-sdk-s-calls-are-steps.md) The AI SDK runs its own loop, a stored outcome overrules it, and a lasting 429 postpones the turn.
 - [4191](4191-use-chat-has-one-writer.md) `useChat`'s messages come from the stored turns, and Next.js hears of SIGTERM after the drain.
 - [4021](4021-bbr-starved-the-links-between-nodes.md) Links between nodes avoid BBR, whose window left megabytes unsent. A handover for congestion overloaded the two peers that a node has.
+- [4200](4200-export-and-import.md) An import writes ordinary records that commit themselves, and the feed says nothing of them.
+- [4201](4201-a-standby-from-the-feed.md) A follower takes events only as hints, and gives a conversation whole at first sight.
+- [4202](4202-a-review-of-memory-and-outboxes.md) A purge deleted outboxes, and a remembered message could lack its headers.

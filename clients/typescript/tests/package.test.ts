@@ -61,6 +61,7 @@ test("the READMEs' code compiles strictly against a packed copy, and prints what
     `${CLIENT}/README.md`,
     "docs/build/turns.md",
     "docs/build/turns-feed.md",
+    "docs/build/turns-export.md",
   ];
   for (const [index, readme] of pages.entries()) {
     const blocks = [...readFileSync(join(ROOT, readme), "utf8").matchAll(/^```ts\n(.*?)^```/gms)];

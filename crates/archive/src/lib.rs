@@ -8,6 +8,7 @@
 //!   answers the [queries](runnel_model::backup).
 //! - [`Catalog`], [`verify`] and [`prune`]: what each backup is worth, and upkeep.
 //! - [`plan`] and [`restore`]: a backup to the data folders of a new cluster.
+//! - [`extract`]: one channel's messages, without a restore.
 //! - [`record_erasure`]: the channels that restores of earlier backups leave out.
 //! - [`compare_folders`]: whether the replicas in stopped data folders are equal.
 //! - [`run_cold`] and [`prune_bucket`]: the bucket of [cold history](runnel_model::cold), whose packs are like a backup's.
@@ -23,6 +24,7 @@ mod cut;
 mod draft;
 mod erasures;
 mod error;
+mod extract;
 mod folders;
 pub mod format;
 mod objects;
@@ -59,6 +61,7 @@ pub use comparison::{ComparedReplica, ComparedShard, DifferingChannel, StoppedDi
 pub use draft::{BackupOptions, Taken};
 pub use erasures::{record_erasure, require_topics};
 pub use error::Error;
+pub use extract::{Extracted, extract};
 pub use online::{Progress, RunningCluster, back_up_cluster};
 pub use pack::{compressor, seal_blob};
 pub use plans::{Plans, RestoreOptions, plan};

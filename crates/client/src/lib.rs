@@ -77,6 +77,6 @@ pub use runtime::{
 };
 #[doc(hidden)]
 pub use {
-    runnel_turns::{Event as TurnsEvent, outbox_number},
+    runnel_turns::{Event as TurnsEvent, export_records, outbox_number},
     runtime::{TurnsCall, TurnsLink},
 };

@@ -3,7 +3,7 @@
 //! | Folder | Job |
 //! |---|---|
 //! | `transcript` | What a conversation's records add up to. It is a pure function of those records. |
-//! | `conversation` | Loading, watching, writing, listing and deleting conversations |
+//! | `conversation` | Loading, watching, writing, listing, deleting, exporting and importing conversations |
 //! | `server` | Answering turns: the pool, one loan's worker, and what a handler has written |
 //! | `feed` | Reporting finished turns, trims and deletions, and consuming those reports |
 //!
@@ -26,6 +26,7 @@ mod topic;
 mod transcript;
 mod watched;
 
+pub use conversation::transfer::offline::export_records;
 pub use engine::Engine;
 pub use feed::outbox::number_of as outbox_number;
 pub use io::Event;

@@ -9,6 +9,7 @@ use runnel_client_core::{Instant, Outcome};
 use runnel_proto::Code;
 use serde::{Deserialize, Serialize};
 
+use crate::conversation::transfer::{export, import};
 use crate::conversation::{index, removal, watch, writes};
 use crate::feed::{self, consumer};
 use crate::io::{Io, refused};
@@ -52,6 +53,8 @@ enum Op {
     Subscribe { group: String },
     Consume(consumer::Consume),
     DeleteReporting { conversation: String, force: bool },
+    Export(export::Export),
+    Import(import::Import),
     Serve(server::Serve),
     Metrics {},
     Sweep { quiet: u64 },
@@ -90,6 +93,8 @@ pub fn begin(
         | Op::Watch(_)
         | Op::Subscribe { .. }
         | Op::Consume(_)
+        | Op::Export(_)
+        | Op::Import(_)
         | Op::Serve(_)
         | Op::Reindex { .. }
         | Op::DeleteAll { .. }
@@ -119,6 +124,8 @@ pub fn begin(
         Op::DeleteReporting { conversation, force } => {
             task(async move { feed::deletion::delete(&topic, &conversation, force).await })
         }
+        Op::Export(request) => task(export::export(topic, call, control, request)),
+        Op::Import(request) => task(import::import(topic, request)),
         Op::Serve(settings) => task(server::serve(topic, call, control, settings)),
         Op::Metrics {} => task(ready(Ok(topic.with_metrics(|metrics| metrics.to_text(&topic.name))))),
         Op::Sweep { quiet } => task(async move { outputs::sweep(&topic, quiet).await }),

@@ -49,14 +49,21 @@ export interface ConsumeOptions {
   onError?: (error: unknown) => void;
 }
 
-export async function consume(link: Link, group: string, sink: Sink, options: ConsumeOptions): Promise<void> {
+/** With `follows` the sink gets the lines of an export in place of the events. */
+export async function consume<Item>(
+  link: Link,
+  group: string,
+  sink: (items: Item[]) => unknown,
+  options: ConsumeOptions,
+  follows = false,
+): Promise<void> {
   const { linger, signal, onError = report } = options;
   const wasOpen = !link.engine.isClosed;
   while (!signal?.aborted) {
     try {
       // Asking for the next batch commits the last, and leaving gives it back.
-      for await (const batch of link.watch({ group, linger }, undefined, "consume")) {
-        const events = JSON.parse(batch.toString()) as FeedEvent[];
+      for await (const batch of link.watch({ group, linger, follows }, undefined, "consume")) {
+        const events = JSON.parse(batch.toString()) as Item[];
         if (!events.length && signal?.aborted) return;
         try {
           if (events.length) await sink(events);

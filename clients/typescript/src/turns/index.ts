@@ -11,6 +11,7 @@ export {
 } from "./browser.js";
 export type { ConsumeOptions, Ended, FeedEvent, Removed, Sink } from "./feed.js";
 export { type FetchHandlerOptions, eventResponse, fetchHandler } from "./http.js";
+export type { ExportOptions, ImportOptions, Imported, Lines } from "./transfer.js";
 export { Busy, NotWaiting, Turns } from "./turns.js";
 export type {
   Listed,

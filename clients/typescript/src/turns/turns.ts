@@ -18,6 +18,14 @@ import { type ConsumeOptions, type Sink, consume } from "./feed.js";
 import { Link } from "./link.js";
 import { Shared } from "./shared.js";
 import { activeHeaders } from "./tracing.js";
+import {
+  type ExportOptions,
+  type ImportOptions,
+  type Imported,
+  type Lines,
+  exportLines,
+  importLines,
+} from "./transfer.js";
 
 const DEFAULT_IDLE_MS = 30 * 24 * 3_600_000;
 const DEFAULT_MAX_BYTES = 16 << 20;
@@ -275,6 +283,37 @@ export class Turns<Content = unknown> {
   async consume(group: string, sink: Sink, options: ConsumeOptions = {}): Promise<void> {
     limits.checkOptions(options, ["linger", "signal", "onError"]);
     await consume(this[LINK], group, sink, { ...options, linger: millis("linger", options.linger ?? 1_000) });
+  }
+
+  /** Gives finished turns as lines of JSON, each with its line break, by their conversations' names. */
+  export(options: ExportOptions = {}): AsyncGenerator<string, void> {
+    limits.checkOptions(options, ["conversation", "prefix", "start"]);
+    return exportLines(this[LINK], options);
+  }
+
+  /**
+   * Stores the finished turns of an export. No handler runs, and a repeat stores nothing. An error names its line, and
+   * all earlier ones are stored. It throws `Busy` if a conversation that lacks some of the turns has an unfinished one.
+   */
+  async import(lines: Lines, options: ImportOptions = {}): Promise<Imported> {
+    limits.checkOptions(options, ["onProgress"]);
+    return importLines(this[LINK], lines, options).catch(throwing(Busy));
+  }
+
+  /** Like `consume`, but the sink gets the lines that keep a standby up to date, as by its `import`. It lingers 250 ms. */
+  async follow(
+    group: string,
+    sink: (lines: string[]) => unknown,
+    options: ConsumeOptions = {},
+  ): Promise<void> {
+    limits.checkOptions(options, ["linger", "signal", "onError"]);
+    await consume(
+      this[LINK],
+      group,
+      sink,
+      { ...options, linger: millis("linger", options.linger ?? 250) },
+      true,
+    );
   }
 
   /**

@@ -13,7 +13,7 @@ use runnel_model::cold::{ColdExtent, PackId};
 use runnel_model::summary::Summary;
 use runnel_proto::wire::Cluster;
 
-use super::chain::is_intact;
+use super::chain::{is_intact, open_extent};
 use super::folder::{open_objects, try_bucket};
 use super::referrers::RESTORED;
 use crate::draft::Draft;
@@ -173,6 +173,19 @@ fn read_copy(archive: &Archive, file: &File, extents: &[ColdExtent]) -> Result<(
     let mut lost = unreadable(&bytes, extents);
     lost.retain(|offset| !file.lost_extents.contains(offset));
     Ok((bytes, lost))
+}
+
+/// Opens one extent in a shard's copies.
+pub fn read_copied_extent(
+    archive: &Archive,
+    shard: &ShardManifest,
+    extent: &ColdExtent,
+) -> Result<Bytes, Error> {
+    let missing = || Error::damaged(archive.path(), "lacks a pack of cold history");
+    let file = copies(&shard.files).remove(&extent.pack).ok_or_else(missing)?;
+    let (bytes, range) = (read_pack(&archive.objects, &file.name)?, extent.range());
+    let sealed = bytes.get(range.start as usize..range.end as usize);
+    open_extent(extent, sealed.ok_or_else(|| damaged(archive, &file, &bytes))?)
 }
 
 fn damaged(archive: &Archive, file: &File, bytes: &[u8]) -> Error {

@@ -33,7 +33,7 @@ use runnel_store::Store;
 
 pub use self::cache::ExtentCache;
 pub use self::chain::open_extent;
-pub(crate) use self::copies::{PackCopies, check_copies, restore_packs};
+pub(crate) use self::copies::{PackCopies, check_copies, read_copied_extent, restore_packs};
 #[cfg(test)]
 pub(crate) use self::folder::read_extent;
 pub use self::folder::{ColdFolder, try_bucket};

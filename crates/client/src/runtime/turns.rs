@@ -133,11 +133,16 @@ impl TurnsCall {
 
     /// A watch's next piece.
     pub async fn pull(&mut self) -> Outcome<String> {
+        self.pull_unless_done().await?.map_or_else(closed, Ok)
+    }
+
+    /// The next piece of a call that has an end.
+    pub async fn pull_unless_done(&mut self) -> Outcome<Option<String>> {
         self.link.with_host(|host| host.engine.pull(self.id));
         match self.next().await {
-            Event::Pulled { data, .. } => Ok(data),
-            Event::Ended { outcome: Err(failure), .. } => Err(failure),
-            _ => closed(),
+            Event::Pulled { data, .. } => Ok(Some(data)),
+            Event::Ended { outcome, .. } => outcome.map(|_| None),
+            _ => closed().map(Some),
         }
     }
 

@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use runnel_client::{Client, TurnsLink};
-use serde_json::json;
 use serde_json::value::RawValue;
+use serde_json::{Value, json};
 use tokio::io::AsyncWriteExt;
 use tokio::signal::unix::{SignalKind, signal};
 
@@ -51,13 +51,29 @@ pub async fn subscribe(Group { group, topic }: Group, connection: &Connection) -
     connection.with_client(calls).await
 }
 
-pub async fn consume(args: Consume, connection: &Connection) -> Result<()> {
+pub async fn consume(Consume { group, linger, command }: Consume, connection: &Connection) -> Result<()> {
+    let request = json!({ "group": group.group, "linger": millis(linger) });
+    let lines_of = |batch: &str| {
+        let events: Vec<&RawValue> = serde_json::from_str(batch)?;
+        Ok(String::from_iter(events.iter().flat_map(|event| [event.get(), "\n"])))
+    };
+    pass_batches(&group.topic, &request, lines_of, &command, connection).await
+}
+
+/// Passes the lines of each batch to a command, or prints them, until a signal comes.
+pub async fn pass_batches(
+    topic: &str,
+    request: &Value,
+    lines_of: impl Fn(&str) -> Result<String>,
+    command: &[OsString],
+    connection: &Connection,
+) -> Result<()> {
     let calls = async |client: &Client| {
         let (mut interrupt, mut terminate) =
             (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
-        let link = client.turns(&args.group.topic, u64::MAX);
+        let link = client.turns(topic, u64::MAX);
         tokio::select! {
-            ended = keep_consuming(&link, &args) => ended,
+            ended = keep_consuming(&link, request, lines_of, command) => ended,
             _ = interrupt.recv() => Ok(()),
             _ = terminate.recv() => Ok(()),
         }
@@ -65,17 +81,19 @@ pub async fn consume(args: Consume, connection: &Connection) -> Result<()> {
     connection.with_client(calls).await
 }
 
-async fn keep_consuming(link: &TurnsLink, args: &Consume) -> Result<()> {
-    let request = json!({ "group": args.group.group, "linger": millis(args.linger) });
-    let mut feed = link.begin("consume", &request);
+async fn keep_consuming(
+    link: &TurnsLink,
+    request: &Value,
+    lines_of: impl Fn(&str) -> Result<String>,
+    command: &[OsString],
+) -> Result<()> {
+    let mut feed = link.begin("consume", request);
     loop {
-        let batch = feed.pull().await?;
-        let events: Vec<&RawValue> = serde_json::from_str(&batch)?;
-        let lines = String::from_iter(events.iter().flat_map(|event| [event.get(), "\n"]));
-        if !events.is_empty() && !store(lines, &args.command).await? {
+        let lines = lines_of(&feed.pull().await?)?;
+        if !lines.is_empty() && !store(lines, command).await? {
             drop(feed);
             tokio::time::sleep(RETRY).await;
-            feed = link.begin("consume", &request);
+            feed = link.begin("consume", request);
         }
     }
 }

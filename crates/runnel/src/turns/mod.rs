@@ -10,6 +10,7 @@ mod lines;
 mod problem;
 mod routes;
 mod steps;
+mod transfer;
 
 use std::collections::HashMap;
 use std::net::SocketAddr;
@@ -49,6 +50,10 @@ pub enum Command {
     Subscribe(feed::Group),
     /// Print a group's events of the feed as JSON Lines, or pass them to a command in batches
     Consume(feed::Consume),
+    /// Print finished turns as JSON Lines, from the cluster or from a backup, or keep a standby up to date
+    Export(transfer::Export),
+    /// Store the finished turns of JSON Lines, with their original times. No handler runs
+    Import(transfer::Import),
 }
 
 #[derive(Debug, clap::Args)]
@@ -117,6 +122,8 @@ pub async fn run(command: Command, connection: &Connection) -> Result<()> {
         Command::Serve(args) => args,
         Command::Subscribe(group) => return feed::subscribe(group, connection).await,
         Command::Consume(args) => return feed::consume(args, connection).await,
+        Command::Export(args) => return transfer::export(args, connection).await,
+        Command::Import(args) => return transfer::import(args, connection).await,
     };
     crate::log::start(if connection.json { LogFormat::Json } else { LogFormat::Text })?;
     let serving = async |client: &runnel_client::Client| {
@@ -131,8 +138,7 @@ async fn serve(args: &Serve, link: TurnsLink, connection: &Connection) -> Result
     let listener =
         TcpListener::bind(args.listen).await.with_context(|| format!("can't listen on {}", args.listen))?;
     let origin = format!("http://{}", listener.local_addr()?);
-    let topic = json!({ "idle": millis(NEW_TOPIC_IDLE), "max_attempts": NEW_TOPIC_MAX_ATTEMPTS });
-    link.ask("open", &topic.to_string()).await?;
+    open(&link).await?;
 
     // The system's certificates are loaded only if they are needed, since a small image has none.
     let urls =
@@ -181,6 +187,11 @@ async fn serve(args: &Serve, link: TurnsLink, connection: &Connection) -> Result
     let url = format!("{origin}{}", args.prefix);
     connection.answer(format!("Serving turns at {url}"), json!({ "url": url }))?;
     answer_turns(link.begin("serve", settings), Arc::new(handler), next_drain).await
+}
+
+async fn open(link: &TurnsLink) -> Result<()> {
+    let topic = json!({ "idle": millis(NEW_TOPIC_IDLE), "max_attempts": NEW_TOPIC_MAX_ATTEMPTS });
+    Ok(link.ask("open", &topic.to_string()).await.map(drop)?)
 }
 
 fn millis(span: Duration) -> u64 {

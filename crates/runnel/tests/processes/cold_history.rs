@@ -294,6 +294,35 @@ async fn a_backup_has_the_cold_history_and_no_cluster_s_prune_harms_another() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_trimmed_conversation_is_exported_from_a_backup_s_cold_history() {
+    let (site, folder) = (Site::start(1).await, tempdir().unwrap());
+    let [file, archive] = ["turns", "archive"].map(|name| folder.path().join(name));
+    let import = async |lines: String| {
+        fs::write(&file, lines).unwrap();
+        site.operate(&format!("turns import '{}'", file.display())).await.ok();
+    };
+    let turn =
+        |id| format!(r#"{{"conversation":"c","id":"{id}","content":{id},"created_at":1500000000000}}"#);
+    import(Vec::from_iter((0..30).map(turn)).join("\n")).await;
+    site.operate("cluster set --cold-after 100ms").await.ok();
+    site.operate(&format!("cluster set --bucket s3://{BUCKET}/history")).await.ok();
+    let is_cold = async || {
+        site.operate("turns export c").await.ok();
+        site.cluster.total("cold_reads").await > 0
+    };
+    until("the conversation is read from the bucket", is_cold).await;
+    site.operate("cluster set --cold-after 1h").await.ok();
+    import(r#"{"type":"trimmed","conversation":"c","id":"10","created_at":1500000000000}"#.into()).await;
+    import(turn(30)).await;
+
+    site.operate(&format!("backup --to '{}'", archive.display())).await.ok();
+    assert!(disk::files(&archive).iter().any(|it| it.extension() == Some("cold".as_ref())));
+    let exported = site.operate(&format!("turns export c --from '{}'", archive.display())).await.ok();
+    assert_eq!(exported, site.operate("turns export c").await.ok());
+    assert_eq!(exported.lines().count(), 21);
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn http_reads_that_wait_for_the_bucket_keep_none_of_their_subject_s_others_waiting() {
     // More than a subject's turns at one shard.
     const READERS: u64 = 36;

@@ -47,6 +47,9 @@ pub const AT_ONCE: usize = 64;
 pub const PATIENCE: Duration = Duration::from_secs(1);
 /// A topic can stay at a limit for long, so the tries at an entry come to be this far apart.
 const LONGEST_PAUSE: Duration = Duration::from_secs(60);
+/// An import lists its conversations in records of at most this size, and in so many folders at once.
+const ADDED_BYTES: usize = 16 << 10;
+const ADDED_AT_ONCE: usize = 256;
 /// What a record of the index has besides its entries.
 const RECORD_OVERHEAD: usize = 64;
 
@@ -203,6 +206,37 @@ async fn add(topic: &Topic, name: &str, title: Position, time: Option<u64>) -> O
     let Some((folder, leaf)) = name.rsplit_once('/') else { return Ok(()) };
     let entry: Stored = (leaf.into(), title.life, title.seq, time.map(|time| (time, 0)));
     append(topic, folder, committing(&[encode(entry)], false, None)).await
+}
+
+/// Lists many conversations, with one append for each folder. Those that are not marked as changed are looked up first,
+/// and left as they are if their entries are current.
+pub async fn add_all(topic: &Topic, listings: Vec<(String, Listing, bool)>) -> Outcome<()> {
+    let mut folders = BTreeMap::<String, Vec<_>>::new();
+    for (name, listing, has_changed) in listings {
+        if let Some((folder, leaf)) = name.rsplit_once('/') {
+            folders.entry(folder.into()).or_default().push((leaf.to_owned(), listing, has_changed));
+        }
+    }
+    let writes = folders.into_iter().map(|(folder, mut listings)| async move {
+        if listings.iter().any(|(_, _, has_changed)| !has_changed) {
+            let entries = read(topic, &folder).await?.entries;
+            listings.retain(|(leaf, listing, _)| {
+                entries.get(leaf).is_none_or(|it| it.title < listing.title || it.recency.0 < listing.time)
+            });
+        }
+        let entry = |(leaf, it, _): &(String, Listing, bool)| {
+            encode((leaf, it.title.life, it.title.seq, (it.time, 0)))
+        };
+        let entries = Vec::from_iter(listings.iter().map(entry));
+        let room = topic.max_record_bytes().await?.min(ADDED_BYTES).saturating_sub(RECORD_OVERHEAD);
+        for some in entries.chunks((room / entries.iter().map(|it| it.len() + 1).fold(1, usize::max)).max(1))
+        {
+            append(topic, &folder, committing(some, false, None)).await?;
+        }
+        let gone = absent(topic, &folder, listings.into_iter().map(|it| it.0).collect()).await?;
+        if gone.is_empty() { Ok(()) } else { compact(topic, &folder, gone).await }
+    });
+    stream::iter(writes).buffer_unordered(ADDED_AT_ONCE).try_collect().await
 }
 
 async fn append(topic: &Topic, folder: &str, append: Append) -> Outcome<()> {

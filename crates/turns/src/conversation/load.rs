@@ -79,14 +79,27 @@ impl Conversation {
 
     /// Replaces all that has been read. A conversation that does not exist is empty.
     pub async fn load(&mut self, want: Want) -> Outcome<()> {
+        self.reload(want, true).await.map(drop)
+    }
+
+    /// Leaves the client's memory out, which may have results that the present token must not see. Gives its inspect.
+    pub(super) async fn load_afresh(&mut self, want: Want) -> Outcome<Box<ChannelInfo>> {
+        self.reload(want, false).await
+    }
+
+    async fn reload(&mut self, want: Want, may_recall: bool) -> Outcome<Box<ChannelInfo>> {
         let mut reloads = 0;
         loop {
             (self.transcript, self.output_read, self.standing) = Default::default();
             let info = self.topic.io.inspect(self.channel()).await?;
             self.generation = info.generation;
-            match self.recall_or_load(&info, want).await {
+            let loaded = match may_recall {
+                true => self.recall_or_load(&info, want).await,
+                false => self.load_as_of(&info, want).await,
+            };
+            match loaded {
                 Err(failure) if GONE.contains(&failure.code()) && reloads < MAX_RELOADS => reloads += 1,
-                outcome => return outcome.map(|()| _ = self.note_standing(&info)),
+                outcome => return outcome.map(|()| self.note_standing(&info)).map(|_| info),
             }
         }
     }

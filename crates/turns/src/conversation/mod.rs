@@ -7,6 +7,7 @@ pub mod memory;
 mod recall;
 pub mod removal;
 mod title;
+pub mod transfer;
 mod view;
 pub mod watch;
 pub mod writes;

@@ -14,7 +14,7 @@ use crate::feed::Feed;
 use crate::io::{outgoing, refused, unless};
 use crate::json::Object;
 use crate::topic::{Topic, check_conversation};
-use crate::transcript::{Checkpoint, Cuts, Hashes, Transcript};
+use crate::transcript::{Checkpoint, Cutoff, Cuts, Hashes, Transcript};
 
 /// What a hash takes of an `ids` record, with its share of the other fields.
 const ARCHIVED_ID_BYTES: usize = 12;
@@ -23,7 +23,7 @@ pub(super) async fn delete_channel(topic: &Topic, channel: Channel) -> Outcome<(
     unless(&[Code::NoSuchChannel], topic.io.call(Operation::Delete { channel, force: true }).await).map(drop)
 }
 
-async fn delete_conversation(topic: &Topic, name: &str) -> Outcome<()> {
+pub(super) async fn delete_conversation(topic: &Topic, name: &str) -> Outcome<()> {
     if Feed::of(topic).await?.is_none() {
         if unless(&[Code::BadRequest], delete_channel(topic, topic.channel(name)).await)?.is_some() {
             return Ok(());
@@ -109,8 +109,9 @@ pub async fn trim(topic: Topic, name: String, older_than: u64) -> Outcome<Trimme
         // A record may be younger than its date, but it is not from the future.
         let doubt = doubts.iter().find(|doubt| doubt.until >= limit && older_than > 0);
         let cutoff = limit.saturating_sub(doubt.map_or(0, |doubt| doubt.width));
+        let cuts = Cuts::new(Cutoff::Time(cutoff), &conversation.transcript);
         if let Some(Some(trimmed)) =
-            unless(&[Code::WrongPosition], unless(GONE, conversation.trim(cutoff).await))?
+            unless(&[Code::WrongPosition], unless(GONE, conversation.trim(cuts).await))?
         {
             return Ok(trimmed);
         }
@@ -118,8 +119,7 @@ pub async fn trim(topic: Topic, name: String, older_than: u64) -> Outcome<Trimme
 }
 
 impl Conversation {
-    async fn trim(&self, cutoff: u64) -> Outcome<Trimmed> {
-        let mut cuts = Cuts::new(cutoff, &self.transcript);
+    pub(super) async fn trim(&self, mut cuts: Cuts) -> Outcome<Trimmed> {
         self.replay_while(|past, message| cuts.take(past, message)).await?;
         if let Some(cut) = cuts.best() {
             let past = self.replay_while(|past, message| {

@@ -143,7 +143,7 @@ impl Conversation {
     /// An earlier release's `ag_ui` events are shown only if no turn up to theirs has a result that readers may not see.
     /// That is known only if all of those turns are loaded. An agent need not report its results, so readers may see
     /// those of a call only if they have been given one.
-    fn visible_parts<'a>(&self, turn: &'a Turn) -> Cow<'a, [Part]> {
+    pub(super) fn visible_parts<'a>(&self, turn: &'a Turn) -> Cow<'a, [Part]> {
         let (parts, turns) = (turn.answer.parts(), &self.transcript.turns);
         let so_far = || turns.range(..=turn.seq).flat_map(|(_, it)| it.answer.parts());
         let may_leak = parts.iter().any(Part::is_unvetted)

@@ -3,13 +3,17 @@
 //! Each pull is answered with a JSON array of events. The next pull says that the host has stored them, and only then
 //! are they committed. No loan is ever failed: a host that gives up ends the call, and the events are lent again.
 //!
+//! A follower's arrays have the lines of an [export](crate::conversation::transfer::follow) instead, as strings. Its
+//! batch may take several pulls.
+//!
 //! An empty array follows each commit, and each second without a batch. A host can stop there, and repeats nothing.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures_util::FutureExt;
 use futures_util::future::join_all;
+use futures_util::{FutureExt, StreamExt, stream};
 use runnel_client_core::{
     ANY_GENERATION, Channel, Failure, HoldOperation, Instant, Operation, Outcome, Pool,
 };
@@ -18,8 +22,9 @@ use runnel_proto::{Code, Position};
 use serde::Deserialize;
 
 use super::{CHANNELS, find, name_of};
+use crate::conversation::transfer::follow::{self as standby, Follower};
 use crate::io::{Event, Io, Loan, Member, race, refused};
-use crate::json::Fields;
+use crate::json::{Fields, encode};
 use crate::request::Control;
 use crate::topic::{Topic, check_label};
 use crate::watched::Watched;
@@ -33,12 +38,18 @@ const PATIENCE: Duration = Duration::from_secs(5);
 const BACKLOG_LINGER: Duration = Duration::from_millis(50);
 /// A batch has about so much of each channel at most, which is 800 events.
 const PAGE_BYTES: u32 = 256 << 10;
+/// A follower reads so many conversations at once, and gives their lines in arrays of about this size at most.
+const FOLLOWED_AT_ONCE: usize = 256;
+const FOLLOWED_BYTES: usize = 16 << 20;
 
 #[derive(Deserialize)]
 pub struct Consume {
     group: String,
     /// For how many milliseconds a batch's first event waits for others.
     linger: u32,
+    /// Whether to give the lines that keep a standby up to date, in place of the events.
+    #[serde(default)]
+    follows: bool,
 }
 
 struct Consumer {
@@ -51,7 +62,7 @@ struct Consumer {
 
 /// Ends only by a failure.
 pub async fn consume(topic: Topic, call: u64, control: Watched<Control>, request: Consume) -> Outcome<()> {
-    let (io, feed, Consume { group, linger }) = (topic.io.clone(), name_of(&topic), request);
+    let (io, feed, Consume { group, linger, follows }) = (topic.io.clone(), name_of(&topic), request);
     check_label("a group's name", &group)?;
     let has_group =
         |cluster: Arc<Cluster>| find(&topic, &cluster).is_some_and(|it| it.group(group.as_bytes()).is_some());
@@ -66,7 +77,7 @@ pub async fn consume(topic: Topic, call: u64, control: Watched<Control>, request
     let mut consumer = Consumer { io: io.clone(), feed, member, loans: Vec::new(), extended_at: io.now() };
     let pulled = || control.until(|it| std::mem::take(&mut it.is_pulled).then_some(()));
     let linger = Duration::from_millis(linger.into());
-    let (mut due, mut next_linger) = (None, linger);
+    let (mut due, mut next_linger, mut follower) = (None, linger, follows.then(|| Follower::new(io.now())));
     loop {
         consumer.keeping_loans(pulled()).await;
         let heartbeat = io.now() + HEARTBEAT;
@@ -78,7 +89,22 @@ pub async fn consume(topic: Topic, call: u64, control: Watched<Control>, request
             consumer.take_loans()?;
         }
         if due.take_if(|due| *due <= io.now()).is_some() {
-            let pages = consumer.read().await?;
+            let mut pages = consumer.read().await?;
+            let events = Vec::from_iter(pages.iter().flatten().flat_map(|page| events_in(page)));
+            let give = |data: String| {
+                io.emit(Event::Pulled { call, data });
+                pulled()
+            };
+            if let Some(follower) = &mut follower {
+                let failed = consumer.keeping_loans(give_changes(&topic, follower, &events, give)).await?;
+                let has_failed =
+                    |event: &str| standby::conversation_in(event).is_some_and(|name| failed.contains(&name));
+                for page in pages.iter_mut().filter(|_| !failed.is_empty()) {
+                    page.take_if(|page| events_in(page).any(has_failed));
+                }
+            } else {
+                consumer.keeping_loans(give(format!("[{}]", events.join(",")))).await;
+            }
             next_linger = if pages.iter().flatten().any(|page| last_of(page) < page.end) {
                 linger.min(BACKLOG_LINGER)
             } else if pages.iter().any(Option::is_none) {
@@ -86,14 +112,46 @@ pub async fn consume(topic: Topic, call: u64, control: Watched<Control>, request
             } else {
                 linger
             };
-            let events = Vec::from_iter(pages.iter().flatten().flat_map(|page| events_in(page)));
-            io.emit(Event::Pulled { call, data: format!("[{}]", events.join(",")) });
             let ends = Vec::from_iter(pages.into_iter().map(|page| last_of(&*page?)));
-            consumer.keeping_loans(pulled()).await;
             consumer.commit(ends).await;
         }
         io.emit(Event::Pulled { call, data: "[]".into() });
     }
+}
+
+/// Gives the names of the conversations that could not be read. Their events must come again.
+async fn give_changes<Giving: Future<Output = ()>>(
+    topic: &Topic,
+    follower: &mut Follower,
+    events: &[&str],
+    give: impl Fn(String) -> Giving,
+) -> Outcome<BTreeSet<String>> {
+    let reads =
+        follower.changed(events, topic.io.now()).into_iter().map(|(name, (given, removals))| async move {
+            (standby::changes(topic, &name, given, &removals).await, name)
+        });
+    let mut reads = stream::iter(reads).buffer_unordered(FOLLOWED_AT_ONCE);
+    let (mut lines, mut bytes, mut failed) = (Vec::new(), 0, BTreeSet::new());
+    while let Some((changes, name)) = reads.next().await {
+        match changes {
+            Ok((more, given)) => {
+                bytes += more.iter().map(String::len).sum::<usize>();
+                lines.extend(more.into_iter().map(|line| line + "\n"));
+                follower.note(name, given);
+            }
+            Err(failure) if failure.code() == Code::Forbidden => return Err(failure),
+            Err(failure) => {
+                tracing::warn!("could not read the conversation {name:?}: {failure}");
+                failed.insert(name);
+            }
+        }
+        if bytes >= FOLLOWED_BYTES {
+            bytes = 0;
+            give(encode(std::mem::take(&mut lines))).await;
+        }
+    }
+    give(encode(lines)).await;
+    Ok(failed)
 }
 
 fn last_of(page: &Followed) -> Option<Position> {
@@ -114,7 +172,7 @@ fn events_in(page: &Followed) -> impl Iterator<Item = &str> {
 
 impl Consumer {
     /// Extends the loans for as long as the work takes.
-    async fn keeping_loans(&mut self, work: impl Future<Output = ()>) {
+    async fn keeping_loans<T>(&mut self, work: impl Future<Output = T>) -> T {
         let beats = async {
             loop {
                 self.io

@@ -49,7 +49,8 @@ impl Feed {
         // An operator's skip commits its turn's message, and leaves a record that is not committed.
         let is_due =
             |seq: u64| seq > done && transcript.skips.get(&seq).map_or(seq, |&at| at.max(seq)) > committed;
-        let due = Vec::from_iter(transcript.turns.range(..end).filter(|(seq, _)| is_due(**seq)));
+        let due = transcript.turns.range(..end).filter(|(seq, turn)| is_due(**seq) && !turn.is_imported);
+        let due = Vec::from_iter(due);
         for some in due.chunks(EVENTS_AT_ONCE) {
             let events = Vec::from_iter(some.iter().map(|(_, turn)| outgoing(ended(conversation, turn))));
             self.store_or_keep(home_of(&conversation.name), events).await?;

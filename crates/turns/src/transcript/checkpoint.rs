@@ -31,8 +31,17 @@ const RECENT_IDS: u64 = 128;
 pub struct Hashes(Vec<[u8; 8]>);
 
 impl Hashes {
+    pub fn of(text: &str) -> [u8; 8] {
+        xxh3_64(text.as_bytes()).to_le_bytes()
+    }
+
+    /// For many look-ups.
+    pub fn set_of<'a>(all: impl Iterator<Item = &'a Hashes>) -> BTreeSet<[u8; 8]> {
+        all.flat_map(|it| &it.0).copied().collect()
+    }
+
     pub fn contains(&self, text: &str) -> bool {
-        self.0.contains(&xxh3_64(text.as_bytes()).to_le_bytes())
+        self.0.contains(&Hashes::of(text))
     }
 
     pub(super) fn count(&self) -> u64 {
@@ -40,7 +49,7 @@ impl Hashes {
     }
 
     pub(super) fn push(&mut self, text: &str) {
-        self.0.push(xxh3_64(text.as_bytes()).to_le_bytes());
+        self.0.push(Hashes::of(text));
     }
 
     /// Adds those that it lacks.

@@ -11,7 +11,7 @@ use std::collections::VecDeque;
 
 use runnel_proto::wire::Message;
 
-use super::Transcript;
+use super::{IMPORT_EPOCH, Transcript};
 
 #[derive(Clone, Copy)]
 pub struct Cut {
@@ -20,10 +20,20 @@ pub struct Cut {
     pub turns: usize,
 }
 
-/// Finds the best cut that covers only records up to a time.
-#[derive(Default)]
+/// Which turns are old.
+#[derive(Clone, Copy)]
+pub enum Cutoff {
+    /// Those that ended by then. An imported turn goes by its original time.
+    Time(u64),
+    /// Those that ended before the record with this `seq`.
+    Before(u64),
+}
+
+/// Finds the best cut that covers only old turns.
 pub struct Cuts {
-    cutoff: u64,
+    cutoff: Cutoff,
+    /// Whether a turn has started or ended beyond the cutoff. Until then an old turn may yet come, by an import.
+    is_beyond: bool,
     /// No cut ends before this record.
     earliest: u64,
     passed: usize,
@@ -36,8 +46,9 @@ pub struct Cuts {
 
 impl Cuts {
     /// `present` has been read to the conversation's end.
-    pub fn new(cutoff: u64, present: &Transcript) -> Cuts {
-        Cuts { cutoff, earliest: present.copied_through(), ..Cuts::default() }
+    pub fn new(cutoff: Cutoff, present: &Transcript) -> Cuts {
+        let (is_beyond, passed, pending, whole, wanted) = Default::default();
+        Cuts { cutoff, is_beyond, earliest: present.copied_through(), passed, pending, whole, wanted }
     }
 
     pub fn best(&self) -> Option<Cut> {
@@ -51,13 +62,21 @@ impl Cuts {
 
     /// Applies the next record of a conversation that is being read from its start. Says whether to go on.
     pub fn take(&mut self, transcript: &mut Transcript, message: &Message) -> bool {
+        let mut ended_at = None;
         for seq in transcript.apply(message) {
-            if transcript.turns.get(&seq).is_some_and(|turn| turn.ended_at.is_some() && !turn.is_repeated) {
-                self.pending.retain(|cut| cut.through < seq);
+            if let Some(turn) = transcript.turns.get(&seq).filter(|turn| turn.ended_at.is_some()) {
+                ended_at = turn.ended_at.filter(|_| turn.is_imported).or(Some(message.time));
+                self.pending.retain(|cut| turn.is_repeated || cut.through < seq);
             }
         }
         let (count, through) = (transcript.forget_finished(), transcript.position.seq);
-        let (unfinished, is_old) = (transcript.current().map(|turn| turn.seq), message.time <= self.cutoff);
+        let unfinished = transcript.current().map(|turn| turn.seq);
+        let is_old = match self.cutoff {
+            Cutoff::Time(cutoff) => !self.is_beyond && ended_at.unwrap_or(message.time) <= cutoff,
+            Cutoff::Before(seq) => through < seq,
+        };
+        self.is_beyond |=
+            !is_old && (ended_at.is_some() || transcript.output.is_some_and(|it| it != IMPORT_EPOCH));
         self.passed += count;
         // A stored trim of format 7 or earlier may have hidden a turn, and kept its records.
         let ends_hidden = transcript.restoring.as_ref().is_some_and(|start| start.seq == through);
@@ -76,6 +95,6 @@ impl Cuts {
         {
             self.whole = Some(cut);
         }
-        is_old || !self.pending.is_empty()
+        !self.is_beyond || !self.pending.is_empty()
     }
 }

@@ -22,16 +22,18 @@ use std::sync::Arc;
 pub use answer::{Answer, Mark, Part};
 use checkpoint::Named;
 pub use checkpoint::{ARCHIVED_IDS, CHECKPOINT_EVERY, Checkpoint, Hashes, Summary, Trim};
-pub use cuts::Cuts;
+pub use cuts::{Cutoff, Cuts};
 use original::CopySigns;
 pub use original::Original;
 use runnel_proto::Position;
 use runnel_proto::wire::Message;
-pub use turn::{Moment, Reason, Resumed, Status, Turn, Usage, Wait, size_of_message};
+pub use turn::{Begun, Moment, Origin, Reason, Resumed, Status, Turn, Usage, Wait, size_of_message};
 
 use crate::gaps::Since;
 use crate::json::{Fields, Json};
 
+/// The epoch of an imported turn's `start`. No loan has this token.
+pub const IMPORT_EPOCH: u64 = 0;
 /// A repeated stop is recognised among this many of the latest that had keys.
 const MAX_STOP_KEYS: u64 = 256;
 /// What an answer that is still to come counts towards its conversation's size.
@@ -158,7 +160,8 @@ impl Transcript {
     pub fn bytes(&self) -> usize {
         let of_turn = |turn: &Arc<Turn>| {
             let values = turn.steps.values().chain(turn.replies.values()).chain([&turn.content]);
-            2 * turn::TURN_BYTES + turn.answer.bytes() + values.map(|it| it.get().len()).sum::<usize>()
+            let texts = values.map(Json::get).chain(turn.headers.values().map(String::as_str));
+            2 * turn::TURN_BYTES + turn.answer.bytes() + texts.map(str::len).sum::<usize>()
         };
         8 * self.summary.count.min(1 << 24) as usize + self.turns.values().map(of_turn).sum::<usize>()
     }
@@ -295,6 +298,12 @@ impl Transcript {
                 turn.take_usage(record);
             }
             "reply" => changed.push(self.reply(current?, record, time)?),
+            "replied" if self.output == Some(IMPORT_EPOCH) => {
+                let value: Json = record.get("value")?;
+                let size = self.summary.size.saturating_add(size_of_message(&value, value.get().len()));
+                self.turn_mut(current?).replies.insert(record.get("name")?, value);
+                self.summary.size = size;
+            }
             "duplicate" => self.drop_duplicate(current?, record.get("previous"))?,
             "shared" => self.turn_mut(current?).note_company(record.get("failures")?, true),
             "full" => self.full_seq = self.position.seq,
@@ -421,7 +430,19 @@ impl Transcript {
             None if is_pause => {}
             _ => self.finish(seq, status, time),
         }
+        if let Some(origin) = record.get("imported").filter(|_| !is_pause) {
+            self.take_origin(seq, origin);
+        }
         Some(seq)
+    }
+
+    fn take_origin(&mut self, seq: u64, Origin { attempt, created_at, started_at, ended_at }: Origin) {
+        let turn = self.turn_mut(seq);
+        (turn.attempt, turn.is_imported) = (attempt, true);
+        (turn.created_at, turn.started_at, turn.ended_at) = (created_at, started_at, Some(ended_at));
+        if self.turns.keys().next_back() == Some(&seq) {
+            self.summary.last_time = created_at;
+        }
     }
 
     /// Takes the answer and the usage from a `start` or an `end`.

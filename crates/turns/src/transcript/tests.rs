@@ -213,7 +213,7 @@ proptest! {
             let record = next_record(&whole, kind, number);
             records.push(add(&mut whole, record));
         }
-        let (mut cuts, mut past) = (Cuts::new(cutoff, &whole), Transcript::new(1));
+        let (mut cuts, mut past) = (Cuts::new(Cutoff::Time(cutoff), &whole), Transcript::new(1));
         _ = records.iter().all(|record| cuts.take(&mut past, record));
         let is_old = |turn: &&Arc<Turn>| turn.ended_at.is_some_and(|time| time <= cutoff);
         let (old, taken) = (whole.turns.values().take_while(is_old).count(), cuts.best().map_or(0, |cut| cut.turns));
@@ -242,7 +242,7 @@ proptest! {
     ) {
         let (mut original, mut records) = (Transcript::new(1), Vec::new());
         for (index, (kind, number)) in steps.into_iter().enumerate() {
-            let (mut cuts, mut past) = (Cuts::new(cutoff, &original), Transcript::new(1));
+            let (mut cuts, mut past) = (Cuts::new(Cutoff::Time(cutoff), &original), Transcript::new(1));
             _ = index == trimmed_at && records.iter().all(|record| cuts.take(&mut past, record));
             let record = match (cuts.best(), kind) {
                 (Some(cut), _) => {

@@ -43,11 +43,20 @@ pub struct Wait {
 }
 
 /// A step that may have had its effect. Readers are shown these if its turn is cut short.
-#[derive(Clone, Debug, PartialEq, Serialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Begun {
-    name: String,
+    pub name: String,
     /// Whether its result was stored.
-    done: bool,
+    pub done: bool,
+}
+
+/// What an imported turn's `end` says in place of its records' own count and times.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Origin {
+    pub attempt: u32,
+    pub created_at: u64,
+    pub started_at: Option<u64>,
+    pub ended_at: u64,
 }
 
 /// Why a turn has failed, in words that its readers may see.
@@ -128,6 +137,8 @@ pub struct Turn {
     pub created_at: u64,
     pub started_at: Option<u64>,
     pub ended_at: Option<u64>,
+    /// Whether it has run elsewhere, so that the feed says nothing of it.
+    pub is_imported: bool,
 }
 
 /// What a turn has of its message besides the user's words. The fields are those of [`Turn`].
@@ -206,6 +217,7 @@ impl Turn {
             created_at,
             started_at: None,
             ended_at: None,
+            is_imported: false,
         }
     }
 

@@ -7,6 +7,7 @@ are in `crates/turns`, which the TypeScript client runs too.
 from ._attempt import Fail, Handler, Postpone, Turn
 from ._feed import Ended, FeedEvent, Removed, Sink
 from ._states import Event, History, Listed, Part, Status, TurnState
+from ._transfer import Imported
 from ._turns import Busy, NotWaiting, Turns, WhenBusy
 
 __all__ = [
@@ -17,6 +18,7 @@ __all__ = [
     "FeedEvent",
     "Handler",
     "History",
+    "Imported",
     "Listed",
     "NotWaiting",
     "Part",

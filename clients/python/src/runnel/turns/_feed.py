@@ -7,7 +7,7 @@ import contextlib
 import inspect
 import logging
 from collections.abc import Callable
-from typing import Literal, TypedDict
+from typing import Any, Literal, TypedDict
 
 from .._errors import Error
 from ..wire.codes import Code
@@ -52,12 +52,21 @@ FeedEvent = Ended | Removed
 Sink = Callable[[list[FeedEvent]], object]
 
 
-async def consume(link: Link, group: str, sink: Sink, linger_ms: int, stop: asyncio.Event) -> None:
+async def consume(
+    link: Link,
+    group: str,
+    sink: Callable[[list[Any]], object],
+    linger_ms: int,
+    stop: asyncio.Event,
+    follows: bool = False,
+) -> None:
+    """With `follows` the sink gets the lines of an export in place of the events."""
     was_open = not link.engine.is_closed
     while not stop.is_set():
         try:
             # Asking for the next batch commits the last, and leaving gives it back.
-            async with contextlib.aclosing(link.watch("consume", group=group, linger=linger_ms)) as batches:
+            batches = link.watch("consume", group=group, linger=linger_ms, follows=follows)
+            async with contextlib.aclosing(batches):
                 async for batch in batches:
                     events = decode(batch.decode())
                     if not events and stop.is_set():

@@ -8,7 +8,7 @@ import contextlib
 import contextvars
 import uuid
 import weakref
-from collections.abc import AsyncGenerator, Mapping
+from collections.abc import AsyncGenerator, Awaitable, Callable, Mapping
 from datetime import timedelta
 from types import EllipsisType
 from typing import TYPE_CHECKING, Any, Literal, TypeVar
@@ -24,6 +24,7 @@ from . import _tracing as tracing
 from ._attempt import Attempt, Handler
 from ._link import Link
 from ._states import Event, History, Listed, Shared, TurnState, with_parts
+from ._transfer import Imported, Lines, import_lines
 
 if TYPE_CHECKING:
     from ._access import Access
@@ -234,6 +235,49 @@ class Turns:
         """
         await feed.consume(self._link, group, sink, limits.millis(linger), stop or asyncio.Event())
 
+    async def export(
+        self, conversation: str | None = None, *, prefix: str = "", start: str = ""
+    ) -> AsyncGenerator[str, None]:
+        """Gives finished turns as lines of JSON, each with its line break, by their conversations' names.
+
+        Args:
+            conversation: Only this one, which must exist.
+            prefix: Only those whose names start so.
+            start: Leaves out the names that sort before this one, to resume an export.
+        """
+        pieces = self._link.watch("export", conversation=conversation, prefix=prefix, start=start)
+        async with contextlib.aclosing(pieces):
+            async for piece in pieces:
+                for line in piece.decode().split("\n")[:-1]:
+                    yield line + "\n"
+
+    async def import_(
+        self, lines: Lines, *, on_progress: Callable[[Imported], object] | None = None
+    ) -> Imported:
+        """Stores the finished turns of an export. No handler runs, and a repeat stores nothing.
+
+        An error names its line, and all earlier ones are stored.
+
+        Args:
+            lines: Lines of JSON, as from an open file, or the dicts that they would have.
+            on_progress: Called after each batch.
+
+        Raises:
+            Busy: A conversation that lacks some of the turns has an unfinished one.
+        """
+        return await _raising(Busy, import_lines(self._link, lines, on_progress))
+
+    async def follow(
+        self,
+        group: str,
+        sink: Callable[[builtins.list[str]], object],
+        *,
+        linger: limits.Duration = 0.25,
+        stop: asyncio.Event | None = None,
+    ) -> None:
+        """Like `consume`, but the sink gets the lines that keep a standby up to date, as by its `import_`."""
+        await feed.consume(self._link, group, sink, limits.millis(linger), stop or asyncio.Event(), True)
+
     async def metrics(self) -> str:
         """This server's metrics for the topic, in Prometheus's format. See docs/operate/monitoring.md."""
         return str(await self._link.ask("metrics"))
@@ -302,7 +346,7 @@ class Turns:
                 await asyncio.wait([attempt.task for attempt in attempts], timeout=CLEANUP_SECONDS)
 
 
-async def _raising(conflict: type[Exception], call: asyncio.Future[_T]) -> _T:
+async def _raising(conflict: type[Exception], call: Awaitable[_T]) -> _T:
     try:
         return await call
     except Refused as error:

@@ -1,0 +1,309 @@
+//! Applies a batch of lines. Each conversation's lines apply in their order, and many conversations at once.
+//!
+//! A turn whose id the conversation has is passed over, as a repeated message is. So a run that has failed is repeated.
+//! **A removal takes only imported turns,** since a follower may outlive a failover, after which the standby has the only
+//! copy of what its users write.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use futures_util::{StreamExt, stream};
+use runnel_client_core::{Failure, Instant, Outcome};
+use runnel_proto::name::DEFAULT;
+use runnel_proto::wire::{ChannelInfo, GroupInfo};
+use runnel_proto::{Code, Error};
+use serde::{Deserialize, Serialize};
+
+use super::line::{self, Finished, Line};
+use super::records::{Appender, committing};
+use crate::conversation::index::{self, Listing};
+use crate::conversation::{Conversation, GONE, Want, removal};
+use crate::feed::Feed;
+use crate::io::{outgoing, refused, unless};
+use crate::json::Object;
+use crate::topic::Topic;
+use crate::transcript::{Cutoff, Cuts, Hashes, Turn};
+
+/// A conversation takes three round trips, so this many keep a distant cluster busy.
+const AT_ONCE: usize = 512;
+/// How often to look whether a worker has let go of a conversation whose turns have ended.
+const HOLDER_POLL: Duration = Duration::from_millis(20);
+/// A quota of bytes bounds an append's size, and only its refusal tells of that. Appends then shrink, down to this.
+const LEAST_ROOM: usize = 512;
+
+#[derive(Deserialize)]
+pub struct Import {
+    lines: String,
+    /// The number of the first of them.
+    first_line: u64,
+}
+
+#[derive(Default, Serialize)]
+pub struct Imported {
+    /// The turns that this call has stored, and those that were there.
+    stored: usize,
+    repeated: usize,
+    /// The lines that have trimmed or deleted something, and those that would have taken a turn which was not imported.
+    removed: usize,
+    spared: usize,
+}
+
+/// The import of one conversation's lines.
+struct Run {
+    conversation: Conversation,
+    counts: Imported,
+    /// The number of the first line that may not have been applied.
+    line: u64,
+    listing: Option<Listing>,
+    has_written: bool,
+    /// It stops waiting for a holder, and losing races, at this time.
+    deadline: Instant,
+}
+
+/// A failure names the first line that may not have been applied. All before that have been.
+pub async fn import(topic: Topic, Import { lines, first_line }: Import) -> Outcome<Imported> {
+    let (mut by_name, mut failures) = (BTreeMap::<String, Vec<(u64, Line)>>::new(), BTreeMap::new());
+    for (text, number) in lines.split('\n').zip(first_line..) {
+        match line::parse(text, topic.io.time()) {
+            Ok(Some((name, line))) => by_name.entry(name).or_default().push((number, line)),
+            Ok(None) => {}
+            Err(failure) => {
+                failures.insert(number, failure);
+                break;
+            }
+        }
+    }
+    let topic = &topic;
+    let runs = by_name.into_iter().map(|(name, lines)| async move {
+        let (conversation, counts, deadline) =
+            (Conversation::new(topic, &name), Imported::default(), topic.io.deadline());
+        let mut run = Run { conversation, counts, line: 0, listing: None, has_written: false, deadline };
+        let failure = run.apply(&lines).await.err().map(|failure| (run.line, failure));
+        (run.counts, run.listing.map(|listing| (name, listing, run.has_written)), failure)
+    });
+    let (mut runs, mut all, mut listings) =
+        (stream::iter(runs).buffer_unordered(AT_ONCE), Imported::default(), Vec::new());
+    while let Some((Imported { stored, repeated, removed, spared }, listing, failure)) = runs.next().await {
+        (all.stored, all.repeated) = (all.stored + stored, all.repeated + repeated);
+        (all.removed, all.spared) = (all.removed + removed, all.spared + spared);
+        listings.extend(listing);
+        failures.extend(failure);
+    }
+    if let Err(failure) = index::add_all(topic, listings).await {
+        failures.entry(first_line).or_insert(failure);
+    }
+    let Some((number, failure)) = failures.pop_first() else { return Ok(all) };
+    let error =
+        Error { message: format!("line {number}: {}", failure.error().message), ..failure.error().clone() };
+    Err(if matches!(failure, Failure::Refused(_)) {
+        Failure::Refused(error)
+    } else {
+        Failure::Unknown(error)
+    })
+}
+
+fn workers(info: &ChannelInfo) -> Option<&GroupInfo> {
+    info.groups.iter().find(|group| group.name == DEFAULT)
+}
+
+impl Conversation {
+    /// Whether an append that commits itself would keep workers away, and pass nothing that they owe.
+    fn is_at_rest(&self, info: &ChannelInfo) -> bool {
+        info.last.unwrap_or_default() == self.transcript.position
+            && workers(info).is_none_or(|group| group.unread == 0 && group.holder.is_none())
+    }
+
+    /// The turn that an import has stored only in part. A turn that is sent stays uncommitted until it has ended.
+    fn half_imported(&self, info: &ChannelInfo) -> Option<&Turn> {
+        self.transcript
+            .current()
+            .filter(|_| self.is_at_rest(info) && self.transcript.unfinished().count() == 1)
+    }
+}
+
+impl Run {
+    async fn apply(&mut self, lines: &[(u64, Line)]) -> Outcome<()> {
+        for some in lines.chunk_by(|one, next| matches!((&one.1, &next.1), (Line::Turn(_), Line::Turn(_)))) {
+            (self.line, self.deadline) = (some[0].0, self.conversation.topic.io.deadline());
+            match &some[0].1 {
+                Line::Deleted => self.remove(None).await?,
+                Line::Trimmed(id, created_at) => self.remove(Some((id, *created_at))).await?,
+                Line::Turn(_) => {
+                    let turns = Vec::from_iter(some.iter().filter_map(|(number, line)| match line {
+                        Line::Turn(turn) => Some((*number, &**turn)),
+                        _ => None,
+                    }));
+                    let before = self.counts.stored;
+                    self.store(&turns).await?;
+                    self.counts.repeated += turns.len().saturating_sub(self.counts.stored - before);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    async fn load(&mut self, want: Want) -> Outcome<Box<ChannelInfo>> {
+        let Conversation { topic, name, .. } = &self.conversation;
+        if topic.io.now() > self.deadline {
+            return Err(refused(
+                Code::NotAvailable,
+                format!("others keep holding or changing the conversation {name:?}"),
+            ));
+        }
+        self.conversation.load_afresh(want).await
+    }
+
+    /// Takes one step towards [rest](Conversation::is_at_rest). No turn may be unfinished.
+    async fn settle(&self, info: &ChannelInfo) -> Outcome<()> {
+        let conversation = &self.conversation;
+        if workers(info).is_none_or(|group| group.holder.is_some() || group.unread == 0) {
+            conversation.topic.io.sleep(HOLDER_POLL).await;
+            return Ok(());
+        }
+        if let Some(feed) = Feed::of(&conversation.topic).await? {
+            feed.report(conversation, conversation.committed(), 0).await?;
+        }
+        let commit = committing(Vec::new(), conversation.transcript.position);
+        unless(&[Code::WrongPosition], conversation.append(commit).await).map(drop)
+    }
+
+    async fn store(&mut self, turns: &[(u64, &Finished)]) -> Outcome<()> {
+        let most = self.conversation.topic.max_record_bytes().await?;
+        let mut room = most;
+        loop {
+            match self.try_to_store(turns, most, room).await {
+                Ok(true) => return Ok(()),
+                Ok(false) => {}
+                Err(failure) if failure.code() == Code::WrongPosition || GONE.contains(&failure.code()) => {}
+                Err(failure) if failure.code() == Code::MessageTooLarge && room > LEAST_ROOM => room /= 2,
+                Err(failure) => return Err(failure),
+            }
+        }
+    }
+
+    /// Says whether it is done.
+    async fn try_to_store(&mut self, turns: &[(u64, &Finished)], most: usize, room: usize) -> Outcome<bool> {
+        let info = self.load(Want::Last(0)).await?;
+        let conversation = &self.conversation;
+        self.listing = conversation.listing();
+        let archives = conversation.archives_before(u64::MAX).await?;
+        let mut known =
+            Hashes::set_of(archives.iter().map(|it| &it.ids).chain([&conversation.transcript.summary.ids]));
+        let half = conversation.half_imported(&info).map(|turn| turn.id.clone());
+        half.iter().for_each(|id| _ = known.remove(&Hashes::of(id)));
+        let (mut missing, mut orphan) = (Vec::new(), None);
+        for &(number, turn) in turns {
+            if known.contains(&Hashes::of(&turn.id)) {
+                continue;
+            }
+            let parent = turn.parent.as_ref().and_then(Option::as_ref).filter(|_| !turn.may_lack_parent);
+            if let Some(parent) = parent.filter(|parent| !known.contains(&Hashes::of(parent))) {
+                orphan = Some((number, parent));
+                break;
+            }
+            known.insert(Hashes::of(&turn.id));
+            missing.push((number, turn));
+        }
+        let title = if orphan.is_none() { self.new_title(turns, &missing).await? } else { None };
+        if !missing.is_empty() || title.is_some() {
+            self.line = missing.first().map_or(self.line, |it| it.0);
+            let is_resumed = half.as_ref() == missing.first().map(|it| &it.1.id);
+            if conversation.transcript.current().is_some() && !(half.is_some() && is_resumed) {
+                let why = format!("the conversation {:?} has an unfinished turn", conversation.name);
+                return Err(refused(Code::NotAvailable, why));
+            }
+            if !conversation.is_at_rest(&info) {
+                return self.settle(&info).await.map(|()| false);
+            }
+            self.write(&missing, title, most, room).await?;
+        }
+        let Some((number, parent)) = orphan else { return Ok(true) };
+        self.line = number;
+        Err(refused(
+            Code::BadRequest,
+            format!("the parent {parent:?} is no earlier turn of the conversation"),
+        ))
+    }
+
+    /// A repeated line does not undo a later rename.
+    async fn new_title(
+        &self,
+        turns: &[(u64, &Finished)],
+        missing: &[(u64, &Finished)],
+    ) -> Outcome<Option<String>> {
+        let latest = |turns: &[(u64, &Finished)]| turns.iter().rev().find_map(|it| it.1.title.clone());
+        let Some(any) = latest(turns) else { return Ok(None) };
+        Ok(match self.conversation.renamed_to().await? {
+            None => Some(any),
+            Some(present) => latest(missing).filter(|title| *title != present),
+        })
+    }
+
+    async fn write(
+        &mut self,
+        turns: &[(u64, &Finished)],
+        title: Option<String>,
+        most: usize,
+        room: usize,
+    ) -> Outcome<()> {
+        let mut appender = Appender::new(&mut self.conversation, most, room);
+        let writing = async {
+            let mut title = title.map(|title| outgoing(Object::of_type("title").with("title", title)));
+            for (index, (_, turn)) in turns.iter().enumerate() {
+                appender.add_turn(turn, title.take_if(|_| index + 1 == turns.len())).await?;
+            }
+            appender.add(Vec::from_iter(title)).await?;
+            appender.flush().await
+        };
+        let (outcome, stored) = (writing.await, appender.stored_turns);
+        (self.counts.stored, self.has_written) = (self.counts.stored + stored, true);
+        self.line = turns.get(stored).map_or(self.line, |it| it.0);
+        if stored > 0 {
+            self.deadline = self.conversation.topic.io.deadline();
+        }
+        if outcome.is_err() && stored > 0 {
+            self.conversation.load_afresh(Want::Last(0)).await?;
+        }
+        if outcome.is_ok() || stored > 0 {
+            self.listing = self.conversation.listing();
+        }
+        outcome
+    }
+
+    /// Removes the turns before the one with this id and this `created_at`, or all if there is no such turn.
+    async fn remove(&mut self, oldest: Option<(&str, u64)>) -> Outcome<()> {
+        loop {
+            let info = self.load(Want::All).await?;
+            let conversation = &self.conversation;
+            let Conversation { topic, name, transcript, .. } = conversation;
+            let mut turns = transcript.turns.values();
+            let kept =
+                turns.clone().find(|turn| Some((&*turn.id, turn.created_at)) == oldest).map(|turn| turn.seq);
+            let half = conversation.half_imported(&info);
+            if transcript.position.life == 0 {
+                // A deletion may have failed before this.
+                return if oldest.is_none() { index::unlist(topic, name).await } else { Ok(()) };
+            } else if kept.is_some() && kept == transcript.turns.keys().next().copied() {
+                // The broker drops a trim's records only once they are committed, and a standby may have no worker.
+                let is_owed = transcript.summary.trim.is_some_and(|trim| trim.seq > conversation.committed());
+                if !is_owed || transcript.current().is_some() {
+                    return Ok(());
+                }
+                self.settle(&info).await?;
+            } else if turns.any(|turn| !turn.is_imported && half.is_none_or(|half| half.seq != turn.seq)) {
+                self.counts.spared += 1;
+                return Ok(());
+            } else if let Some(kept) = kept {
+                let trimmed = conversation.trim(Cuts::new(Cutoff::Before(kept), transcript)).await;
+                match unless(&[Code::WrongPosition], unless(GONE, trimmed))?.flatten() {
+                    Some(trimmed) if trimmed.turns == 0 => return Ok(()),
+                    trimmed => self.counts.removed += usize::from(trimmed.is_some()),
+                }
+            } else {
+                removal::delete_conversation(topic, name).await?;
+                (self.listing, self.counts.removed) = (None, self.counts.removed + 1);
+                return index::unlist(topic, name).await;
+            }
+        }
+    }
+}
