@@ -156,6 +156,10 @@ impl Hold {
         position <= self.taken || self.activity.as_ref().is_some_and(|it| position <= it.taken_earlier)
     }
 
+    pub fn buffered(&self) -> usize {
+        self.activity.as_ref().map_or(0, |activity| activity.messages.len())
+    }
+
     pub fn uncredited(&self) -> u32 {
         self.uncredited
     }

@@ -33,6 +33,11 @@ impl Machine {
         event
     }
 
+    /// How many messages have arrived for a hold, and have not been taken.
+    pub fn buffered(&self, id: HoldId) -> usize {
+        self.holds[id.0 as usize].buffered()
+    }
+
     /// Why a hold is over, if it is.
     pub fn lost(&self, id: HoldId) -> Option<&Error> {
         self.holds[id.0 as usize].lost()

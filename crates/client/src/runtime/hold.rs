@@ -11,6 +11,7 @@ use runnel_proto::{Code, Error, Position, Token};
 
 use super::clock::{Patience, now};
 use super::handle::Handle;
+use super::pace::poll_paced;
 use super::pending::{DONE, Finish, PAUSED, Pending};
 use crate::protocol::{Held, HoldEvent, HoldId, HoldOperation, Message, Suspension};
 
@@ -113,17 +114,17 @@ impl Holder {
     }
 
     pub(super) fn poll_event(&self, context: &mut Context<'_>) -> Poll<HoldEvent> {
-        // A long backlog must not keep the connections' tasks from running.
-        let budget = ready!(tokio::task::coop::poll_proceed(context));
         let id = self.id;
-        let event = self.handle().turn(|state| {
-            let event = state.machine.take(now(), id).or_else(|| state.machine.lost(id).map(HoldEvent::last));
-            if event.is_none() {
-                state.waiters.wait_for_hold(id, context.waker());
-            }
-            event
-        });
-        event.inspect(|_| budget.made_progress()).map_or(Poll::Pending, Poll::Ready)
+        poll_paced(context, |context| {
+            self.handle().turn(|state| {
+                let event =
+                    state.machine.take(now(), id).or_else(|| state.machine.lost(id).map(HoldEvent::last));
+                if event.is_none() {
+                    state.waiters.wait_for_hold(id, context.waker());
+                }
+                event.map_or(Poll::Pending, Poll::Ready)
+            })
+        })
     }
 
     pub(super) fn tag(&self, tag: u64) {

@@ -9,8 +9,9 @@ use runnel_proto::{Error, Position};
 use super::clock::now;
 use super::handle::Handle;
 use super::hold::Holder;
+use super::pace::poll_paced;
 use super::pool::Loan;
-use super::waiters::{Entry, Tagged};
+use super::waiters::{Entry, Served, Tagged};
 use crate::protocol::{Ending, Held, HoldEvent, HoldId, Lent, Message, Outcome, Reply};
 
 /// What an [`Inbox`] gives, beside the tag.
@@ -41,7 +42,8 @@ pub enum Event {
 /// Calls and holds are sent here by [`Pending::tag`](crate::Pending::tag). A message counts as taken only
 /// when it comes out, so a suspension holds back the rest, and an application that falls behind leaves
 /// its backlog on the broker's disks. Holds take turns, one message each, and a hold that was caught up goes
-/// ahead of those that are working off a backlog. Outcomes wait until taken.
+/// ahead of those that are working off a backlog. The longest backlog gets every other one of their turns, so that a
+/// fast channel does not bear all of a delay. Outcomes wait until taken.
 ///
 /// ```no_run
 /// # use std::collections::HashMap;
@@ -90,16 +92,12 @@ impl Inbox {
     }
 
     fn poll(&self, context: &mut Context<'_>) -> Poll<Option<(u64, Event)>> {
-        // A queue that never runs dry must not keep the connections' tasks from running.
-        let budget = ready!(tokio::task::coop::poll_proceed(context));
-        let event = ready!(self.take(Some(context.waker())));
-        budget.made_progress();
-        Poll::Ready(event)
+        poll_paced(context, |context| self.take(Some(context.waker())))
     }
 
     fn take(&self, waker: Option<&Waker>) -> Poll<Option<(u64, Event)>> {
         let taken = ready!(self.handle.turn(|state| {
-            while let Some(entry) = state.waiters.next_entry() {
+            while let Some(entry) = state.waiters.next_entry(|hold| state.machine.buffered(hold)) {
                 match entry {
                     Entry::Ended(call, tagged, ending) => {
                         state.machine.handle_reported(call);
@@ -118,11 +116,12 @@ impl Inbox {
                             return Poll::Ready(Some(Taken::Loan(tagged, loan)));
                         }
                     }
-                    Entry::Readable(hold) => {
+                    Entry::Readable(hold) | Entry::ExtraTurn(hold) => {
+                        let keeps_place = matches!(entry, Entry::ExtraTurn(_));
                         if let Some(tag) = state.waiters.tag_of(hold)
                             && let Some(event) = state.machine.take(now(), hold)
                         {
-                            state.waiters.just_served = Some(hold);
+                            state.waiters.just_served = Some(Served { hold, keeps_place });
                             return Poll::Ready(Some(Taken::Hold(tag, event)));
                         }
                     }

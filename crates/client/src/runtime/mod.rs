@@ -13,6 +13,7 @@ mod inbox;
 mod lease;
 mod listing;
 mod node;
+mod pace;
 mod pending;
 mod pool;
 mod provider;

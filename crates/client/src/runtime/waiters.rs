@@ -18,6 +18,9 @@ const SPARE_ENTRIES: usize = 256;
 /// A hold with a backlog gets a turn after this many other entries at the latest, so that it cannot starve.
 const MAX_OVERTAKES: u32 = 8;
 
+/// A backlog of more messages than this can get extra turns.
+const SHORT_BACKLOG: usize = 8;
+
 /// A call whose ending, or a member whose loans, go to the inbox.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Tagged {
@@ -53,7 +56,16 @@ impl Reader {
 pub(super) enum Entry {
     Ended(CallId, Tagged, Ending),
     Readable(HoldId),
+    /// The hold stays where it is among the backlogs.
+    ExtraTurn(HoldId),
     Lent(MemberId),
+}
+
+/// A hold from which the inbox has taken an event.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Served {
+    pub hold: HoldId,
+    pub keeps_place: bool,
 }
 
 #[derive(Debug, Default)]
@@ -68,8 +80,12 @@ pub(super) struct Waiters {
     inbox: VecDeque<Entry>,
     /// Holds that still had events after their last turn. The entries in `inbox` go first.
     backlogs: VecDeque<HoldId>,
-    /// The hold from which the inbox has taken an event under the present lock.
-    pub just_served: Option<HoldId>,
+    /// The longest of those, as far as their turns have shown. With equal turns alone, a fast channel would stay behind
+    /// until all others had caught up, which at a load of 95% takes twenty times as long as the pause that began it.
+    longest: Option<HoldId>,
+    is_longest_next: bool,
+    /// Under the present lock.
+    pub just_served: Option<Served>,
     /// How many entries have gone ahead of the first of `backlogs`.
     overtakes: u32,
     inbox_wakers: Vec<Waker>,
@@ -123,10 +139,11 @@ impl Waiters {
     }
 
     pub fn readable(&mut self, hold: HoldId, woken: &mut impl Extend<Waker>) {
-        let has_backlog = self.just_served == Some(hold);
+        let served = self.just_served.filter(|served| served.hold == hold);
         match self.reader(hold) {
             Reader::Future(waker) => woken.extend([std::mem::replace(waker, Waker::noop().clone())]),
-            Reader::Inbox(_) if has_backlog => self.backlogs.push_back(hold),
+            Reader::Inbox(_) if served.is_some_and(|served| served.keeps_place) => {}
+            Reader::Inbox(_) if served.is_some() => self.backlogs.push_back(hold),
             Reader::Inbox(_) => self.inbox.push_back(Entry::Readable(hold)),
         }
     }
@@ -151,6 +168,7 @@ impl Waiters {
 
     pub fn forget_hold(&mut self, hold: HoldId) {
         *self.reader(hold) = Reader::nobody();
+        self.longest.take_if(|longest| *longest == hold);
     }
 
     pub fn lent(&mut self, member: MemberId, woken: &mut impl Extend<Waker>) {
@@ -180,11 +198,11 @@ impl Waiters {
         self.tagged_members.remove(&member);
     }
 
-    pub fn next_entry(&mut self) -> Option<Entry> {
-        let is_backlog_s_turn = self.inbox.is_empty() || self.overtakes >= MAX_OVERTAKES;
-        if let Some(hold) = self.backlogs.pop_front_if(|_| is_backlog_s_turn) {
+    /// `buffered` gives the number of messages that a tagged hold has.
+    pub fn next_entry(&mut self, buffered: impl Fn(HoldId) -> usize) -> Option<Entry> {
+        if !self.backlogs.is_empty() && (self.inbox.is_empty() || self.overtakes >= MAX_OVERTAKES) {
             self.overtakes = 0;
-            return Some(Entry::Readable(hold));
+            return self.next_backlog(buffered);
         }
         self.overtakes += u32::from(!self.backlogs.is_empty());
         let entry = self.inbox.pop_front();
@@ -193,6 +211,19 @@ impl Waiters {
             self.backlogs.shrink_to(SPARE_ENTRIES);
         }
         entry
+    }
+
+    fn next_backlog(&mut self, buffered: impl Fn(HoldId) -> usize) -> Option<Entry> {
+        self.longest.take_if(|longest| buffered(*longest) <= SHORT_BACKLOG);
+        if std::mem::take(&mut self.is_longest_next) && self.longest.is_some() {
+            return self.longest.map(Entry::ExtraTurn);
+        }
+        let hold = self.backlogs.pop_front()?;
+        if self.tag_of(hold).is_some() && buffered(hold) > self.longest.map_or(SHORT_BACKLOG, &buffered) {
+            self.longest = Some(hold);
+        }
+        self.is_longest_next = true;
+        Some(Entry::Readable(hold))
     }
 
     pub fn wait_for_inbox(&mut self, waker: &Waker) {
