@@ -397,10 +397,10 @@ impl Engine<'_, '_> {
 
     /// Tells the broker the time, which it returns, and all that has happened.
     fn take_input(&mut self, paused: &mut Paused) -> Result<Instant, Error> {
-        let Shared { broker, network, results, syncs, .. } = &mut paused.shared;
+        let Shared { broker, network, results, syncs, disk, .. } = &mut paused.shared;
         let now = network.tell_time(broker);
         if paused.workers.len() == 1 {
-            paused.workers.at(0).poller.serve_alone(&self.sleeper.events, network, broker);
+            paused.workers.at(0).poller.serve_alone(&self.sleeper.events, network, disk.log(), broker);
         }
         paused.workers.iter_mut().for_each(|thread| network.settle(&mut thread.poller, broker));
         network.read(broker);

@@ -54,6 +54,11 @@ impl LogQueue {
         Ok(())
     }
 
+    /// How many bytes wait for the next sync.
+    pub fn waiting_bytes(&self) -> usize {
+        self.lock().buffer.len()
+    }
+
     /// Starts a sync if there are appends and the log thread is asleep. One call after many appends lets them share it.
     pub fn wake(&self) {
         let has_appends = !self.lock().buffer.is_empty();

@@ -4,6 +4,9 @@
 //! set off a million calls, or one with two million headers. So a large frame, the rest of one with many items, and
 //! any that comes too late for the step's [time](TimeSlice) is postponed.
 //! Such frames take turns after all others, and nothing more is read from their connections meanwhile.
+//!
+//! Small messages wait for all that is ahead of them in the log. So a frame with a large message also waits until the log's
+//! next batch is small. Large messages then queue in their senders' sockets, and get what small ones leave of the disk.
 
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
@@ -22,12 +25,20 @@ use super::intake::Reservation;
 use super::poller::tell_progress;
 use super::{Broker, Network, Poller};
 use crate::limits::Share;
+use crate::log_queue::LogQueue;
 use crate::time_slice::{self, TimeSlice};
 
 /// The most of one frame that is passed to the broker at once, unless a single item is larger.
 /// One append can have as many messages, and cannot be sliced.
 const SLICE_ITEMS: usize = MAX_APPENDED;
 const SLICE_BYTES: usize = 512 << 10;
+/// A frame that begins with a larger item, or has more than a slice, waits for the log.
+const BULK_ITEM_BYTES: usize = 64 << 10;
+/// It waits while the log's next batch has so much, and is looked at again after this time.
+const FULL_BATCH_BYTES: usize = 256 << 10;
+const BULK_POLL: Duration = Duration::from_millis(1);
+/// A worker takes one such frame in this time however full the log is, since other nodes' entries could keep it so.
+const MAX_BULK_GAP: Duration = Duration::from_millis(100);
 /// A larger request has its parts counted before it is decoded, since two bytes of it can become a struct of 56.
 const COUNTED_BYTES: usize = 128 << 10;
 /// The paths of field numbers from a request to the headers of a send, the messages of an append, and their headers.
@@ -50,11 +61,35 @@ pub(super) struct Rest {
 pub(super) struct Postponed {
     keys: VecDeque<usize>,
     resting_until: Option<Instant>,
+    bulk: BulkGate,
+}
+
+/// Decides when a frame with a large message may go to the log.
+#[derive(Default)]
+struct BulkGate {
+    /// Since when it has held frames back without letting one pass.
+    closed_since: Option<Instant>,
+    /// It has held a frame back since the last time that none was postponed.
+    is_holding: bool,
+}
+
+impl BulkGate {
+    fn admits(&mut self, next_batch_bytes: usize, now: Instant) -> bool {
+        let admits = next_batch_bytes < FULL_BATCH_BYTES
+            || now >= *self.closed_since.get_or_insert(now) + MAX_BULK_GAP;
+        self.closed_since.take_if(|_| admits);
+        admits
+    }
 }
 
 impl Postponed {
     pub fn push(&mut self, key: usize) {
         self.keys.push_back(key);
+    }
+
+    /// Whether any frame waits for the log.
+    pub fn has_held_frames(&self) -> bool {
+        self.bulk.is_holding
     }
 
     /// How long the worker may sleep before it must go on with postponed frames.
@@ -70,6 +105,11 @@ impl Postponed {
 impl Rest {
     pub(super) fn unreserved_bytes(&self) -> usize {
         if self.reservation.is_some() { 0 } else { self.bytes }
+    }
+
+    fn is_bulk(&self) -> bool {
+        self.items.bytes_left() > SLICE_BYTES
+            || self.items.peek().is_some_and(|item| item.len() > BULK_ITEM_BYTES)
     }
 
     /// Has `take_one` take each request of the next slice, and says how many bytes that was.
@@ -156,7 +196,7 @@ impl Poller {
         }
         let has_room = saved == 0 || self.parsed < 2 * SLICE_BYTES;
         let mut rest = Rest { bytes: frame.len(), items: frame::items(frame), reservation };
-        if has_room && rest.bytes <= SLICE_BYTES && !self.time_slice.is_over() {
+        if has_room && !rest.is_bulk() && !self.time_slice.is_over() {
             self.parsed += rest.slice(|requests| broker.handle_request(id, requests))?;
         }
         self.postpone(key, connection, rest);
@@ -171,15 +211,22 @@ impl Poller {
     }
 
     /// Gives postponed frames a slice each, for as long as the step has room.
-    pub(super) fn take_postponed(&mut self, network: &Network, broker: &mut impl Broker) {
+    pub(super) fn take_postponed(&mut self, network: &Network, log: &LogQueue, broker: &mut impl Broker) {
         if !self.postponed.idle_for().is_zero() {
             return;
         }
         let began = self.clock.tell(broker);
         (self.parsed, self.time_slice) = (0, TimeSlice::begin());
+        let mut held = Vec::new();
         for _ in 0..self.postponed.keys.len() {
             let Some(key) = self.postponed.keys.pop_front_if(|_| self.parsed < SLICE_BYTES) else { break };
             self.with(key, network, |poller, connection| {
+                if connection.rest.as_ref().is_some_and(|rest| rest.is_bulk())
+                    && !poller.postponed.bulk.admits(log.waiting_bytes() + poller.parsed, began)
+                {
+                    held.push(key);
+                    return Ok(());
+                }
                 if let (Some(mut rest), Party::Client(id)) = (connection.rest.take(), connection.party) {
                     let unparsed = connection.link.received.len();
                     poller.parsed += rest
@@ -198,7 +245,16 @@ impl Poller {
         }
         // Frames that have overrun their time then wait for as long as they took.
         let ended = self.clock.tell(broker);
-        self.postponed.resting_until = (ended - began > time_slice::LENGTH).then(|| ended + (ended - began));
+        let rest = match ended - began {
+            took if took > time_slice::LENGTH => Some(took),
+            _ => {
+                (!held.is_empty() && self.postponed.keys.is_empty() && self.parsed == 0).then_some(BULK_POLL)
+            }
+        };
+        self.postponed.resting_until = rest.map(|rest| ended + rest);
+        let Postponed { keys, bulk, .. } = &mut self.postponed;
+        bulk.is_holding = !held.is_empty() || bulk.is_holding && !keys.is_empty();
+        held.into_iter().rev().for_each(|key| keys.push_front(key));
     }
 }
 
@@ -233,6 +289,14 @@ mod tests {
             [call::Kind::Send(send(100_000)), append(100_000, 0), append(1, 700_000)].map(is_taken),
             [false; 3]
         );
+    }
+
+    #[test]
+    fn large_messages_wait_for_the_log_but_never_for_long() {
+        let (mut gate, start) = (BulkGate::default(), Instant::now());
+        let mut admits = |millis, bytes| gate.admits(bytes, start + Duration::from_millis(millis));
+        assert!(admits(0, 0) && !admits(1, FULL_BATCH_BYTES) && admits(2, FULL_BATCH_BYTES - 1));
+        assert_eq!(Vec::from_iter((10..300).filter(|&millis| admits(millis, 1 << 30))), [110, 211]);
     }
 
     #[test]

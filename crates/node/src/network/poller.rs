@@ -25,6 +25,7 @@ use super::connection::{Connection, Ending, Party};
 use super::frames::Postponed;
 use super::{Broker, Network, READ_BYTES};
 use crate::limits::Share;
+use crate::log_queue::LogQueue;
 use crate::overload::{Overload, Senders};
 use crate::stages::{Stage, Stages};
 use crate::time_slice::TimeSlice;
@@ -194,12 +195,12 @@ impl Poller {
     }
 
     /// The part of a control step in which the only worker reads its sockets.
-    pub fn serve_alone(&mut self, events: &Events, network: &Network, broker: &mut Node) {
+    pub fn serve_alone(&mut self, events: &Events, network: &Network, log: &LogQueue, broker: &mut Node) {
         (self.clock, self.slice_ends_at) = (network.clock, None);
         (self.previous_pass_began_at, self.pass_began_at) = (self.clock.now(), self.clock.now());
         self.handle_events(events, network, broker);
         self.read_nodes(network, broker);
-        self.read_clients(network, broker, || false);
+        self.read_clients(network, log, broker, || false);
         // Other workers may have left some output behind.
         self.is_write_due = true;
         self.write_to_clients(network, broker, || false);
@@ -302,6 +303,7 @@ impl Poller {
     pub fn read_clients(
         &mut self,
         network: &Network,
+        log: &LogQueue,
         broker: &mut impl Broker,
         must_stop: impl Fn() -> bool,
     ) {
@@ -322,10 +324,11 @@ impl Poller {
                 break;
             }
         }
-        for id in self.senders.pick_heavy(self.clients_to_read.is_empty(), self.clock.now()) {
+        let has_caught_up = self.clients_to_read.is_empty() && !self.postponed.has_held_frames();
+        for id in self.senders.pick_heavy(has_caught_up, self.clock.now()) {
             broker.slow_down(id);
         }
-        self.take_postponed(network, broker);
+        self.take_postponed(network, log, broker);
     }
 
     /// For how long clients have waited to be read since the last call, on average.

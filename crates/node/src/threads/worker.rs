@@ -133,7 +133,7 @@ impl WorkerThread {
         let must_stop = || shared.control_requests.is_pause_wanted(self.index);
         let mut all_counted = Vec::new();
         if has_room(shared) {
-            self.poller.read_clients(network, broker, must_stop);
+            self.poller.read_clients(network, shared.disk.log(), broker, must_stop);
             // Only one worker takes results, so that those of one shard keep their order.
             let count = if self.index == 0 { shared.results.len() } else { 0 };
             for (done, counted) in shared.results.try_iter().take(count) {
