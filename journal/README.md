@@ -389,3 +389,8 @@ When you add an entry, add one line for it to the list where it belongs.
 - [4200](4200-export-and-import.md) An import writes ordinary records that commit themselves, and the feed says nothing of them.
 - [4201](4201-a-standby-from-the-feed.md) A follower takes events only as hints, and gives a conversation whole at first sight.
 - [4202](4202-a-review-of-memory-and-outboxes.md) A purge deleted outboxes, and a remembered message could lack its headers.
+- [4135](4135-packing-keeps-subjects-apart.md) A writer tag keeps one subject's guess from meeting another's text, and slots have a budget.
+- [4136](4136-busy-clients.md) Tokio's budget let a busy client take only 128 events for each round of its sockets.
+- [4137](4137-prompt-commits-quicken-a-crowd.md) Resumed holds that commit promptly raise the pace of a crowd.
+- [4138](4138-large-messages-wait-for-the-log.md) Large messages wait in their sockets while the log is behind.
+- [4139](4139-packing-yields.md) Nothing is packed by or for a node whose input waits, or on a link where it saves little.

@@ -175,6 +175,20 @@ mod tests {
                 prop_assert_eq!(unpacker.unpack(packer.pack(&plain).split_off(4).into()).unwrap(), &plain[4..]);
             }
         }
+
+        #[test]
+        fn a_damaged_frame_is_refused_or_gives_the_same_items(
+            calls in prop::collection::vec((0..5_usize, 0..3_u16, 1..400_u64, "[ab\"]{0,4}"), 1..20),
+            changes in prop::collection::vec(any::<(prop::sample::Index, u8)>(), 1..6),
+        ) {
+            let (mut packer, mut unpacker) = ends(8);
+            let plain = frame_of(&Vec::from_iter(calls.iter().flat_map(|(form, channel, number, text)| {
+                call(FORMS[*form], Sender { channel: *channel, ..ALICE }, [*number, 1], text)
+            })));
+            let (mut packed, mut items) = (packer.pack(&plain).split_off(4), Vec::new());
+            changes.iter().for_each(|(at, byte)| *at.get_mut(&mut packed) = *byte);
+            prop_assert!(unpacker.unpack_into(&packed, &mut items).is_err() || items == plain[4..]);
+        }
     }
 
     #[test]

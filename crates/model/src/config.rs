@@ -120,7 +120,8 @@ pub struct Config {
     pub invitation_interval: Duration,
     /// How many fencing tokens a leader keeps in each shard in order to invite their holds first.
     pub invited_tokens: usize,
-    /// When many suspensions or back-offs end together, the cluster as a whole resumes one hold in this time.
+    /// When many suspensions or back-offs end together, the cluster as a whole resumes one hold in this time, or
+    /// several while they commit promptly.
     pub resume_interval: Duration,
     /// Replicas are evened out only when no node has come or gone for this long.
     pub calm: Duration,

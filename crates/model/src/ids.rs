@@ -28,6 +28,12 @@ id! {
 impl SubjectId {
     /// The clients that showed no token: the nodes' own, and every client of a cluster that asks for none.
     pub const NO_TOKEN: SubjectId = SubjectId(0);
+
+    /// A number that tells nothing of the subject to one who does not know the `secret`.
+    #[inline]
+    pub fn pseudonym(self, secret: u64) -> u32 {
+        xxhash_rust::xxh3::xxh3_64_with_seed(&self.0.to_le_bytes(), secret) as u32
+    }
 }
 
 id! {

@@ -40,6 +40,8 @@ pub struct Config {
     pub zone: String,
     /// It neither packs frames nor lets others pack those that they send it.
     pub no_packing: bool,
+    /// For tests: it packs also when it is short of CPU, and when that saves little.
+    pub always_packs: bool,
     /// How many shards a new cluster gets.
     pub shards: Option<u32>,
     /// The memory budget of the channel tables.

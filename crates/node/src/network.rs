@@ -83,6 +83,8 @@ pub struct Network {
     totals: Totals,
     traffic: traffic::Traffic,
     packs: bool,
+    always_packs: bool,
+    packing_rest: packing::Rest,
     packing_reviewed_at: Instant,
     intake: Arc<Intake>,
     /// What the broker was last told.
@@ -149,6 +151,8 @@ impl Network {
             totals: Totals::default(),
             traffic: Default::default(),
             packs: !config.no_packing,
+            always_packs: config.always_packs,
+            packing_rest: Default::default(),
             packing_reviewed_at: clock.now(),
             intake: Intake::new(&config.limits),
             was_short_of_buffers: false,

@@ -20,7 +20,12 @@ pub struct PlainDelivery<'a> {
     pub time: u64,
     /// The message's body.
     pub body: &'a [u8],
+    /// See [`crate::packing`]. It is mostly 0.
+    pub writer_tag: u32,
 }
+
+/// The key of `Delivery.writer_tag`.
+pub(crate) const WRITER_TAG_KEY: u8 = 4 << 3 | 5;
 
 impl Writer {
     /// Adds the `Answer` that says `sent` with a position, or `done` without one.
@@ -41,7 +46,9 @@ impl Writer {
 
     /// Adds a `Delivery`.
     #[inline]
-    pub fn push_delivery(&mut self, PlainDelivery { shard, token, position, time, body }: PlainDelivery) {
+    pub fn push_delivery(&mut self, delivery: PlainDelivery) {
+        let PlainDelivery { shard, token, position, time, body, writer_tag } = delivery;
+        let tag_len = if writer_tag == 0 { 0 } else { 1 + size_of_val(&writer_tag) };
         let body_len = if body.is_empty() { 0 } else { nested_len(body.len()) };
         let message_len = nested_len(position_len(position)) + number_len(time) + body_len;
         self.push_with(|out| {
@@ -49,7 +56,7 @@ impl Writer {
                 begin_item(
                     out,
                     2,
-                    number_len(shard.0.into()) + number_len(token.0) + nested_len(message_len),
+                    number_len(shard.0.into()) + number_len(token.0) + nested_len(message_len) + tag_len,
                 );
                 put_number(out, 1, shard.0.into());
                 put_number(out, 2, token.0);
@@ -61,6 +68,10 @@ impl Writer {
                 }
             });
             out.extend_from_slice(body);
+            if writer_tag != 0 {
+                out.push(WRITER_TAG_KEY);
+                out.extend_from_slice(&writer_tag.to_le_bytes());
+            }
         });
     }
 }
@@ -123,18 +134,18 @@ mod tests {
     proptest! {
         #[test]
         fn the_bytes_are_those_of_prost(
-            [shard, id, life, seq, time] in [(); 5].map(|()| number()),
+            [shard, id, life, seq, time, tag] in [(); 6].map(|()| number()),
             length in prop_oneof![Just(0_usize), 0..200_usize, 16_300..16_400_usize],
         ) {
             let (shard, position, body) = (shard as u32, Position::new(life, seq), vec![7; length]);
             let (mut ours, mut theirs) = (Writer::default(), Writer::default());
             ours.push_success(ShardId(shard), id, Some(position));
             ours.push_success(ShardId(shard), id, None);
-            ours.push_delivery(PlainDelivery { shard: ShardId(shard), token: Token(id), position, time, body: &body });
+            ours.push_delivery(PlainDelivery { shard: ShardId(shard), token: Token(id), position, time, body: &body, writer_tag: tag as u32 });
 
             let answer = |kind| event::Kind::Answer(Answer { shard, number: id, kind: Some(kind) });
             let message = Message { position: Some(position), time, body: body.into(), headers: Vec::new() };
-            let delivery = event::Kind::Delivery(Delivery { shard, token: id, message: Some(message) });
+            let delivery = event::Kind::Delivery(Delivery { shard, token: id, message: Some(message), writer_tag: tag as u32 });
             for kind in [answer(answer::Kind::Sent(position)), answer(answer::Kind::Done(Empty {})), delivery] {
                 theirs.push(&Event { kind: Some(kind) });
             }

@@ -33,13 +33,14 @@ impl<'a> PlainEvent<'a> {
         let is_answer = Fields(event).take_key(1, LENGTH_DELIMITED);
         let mut fields = last_nested(Fields(event), if is_answer { 1 } else { 2 })?;
         let (shard, number) = (ShardId(fields.number(1)? as u32), fields.number(2)?);
-        let mut inner = last_nested(fields, 3)?;
         if is_answer {
-            return Some(PlainEvent::Sent { shard, number, position: position(inner)? });
+            return Some(PlainEvent::Sent { shard, number, position: position(last_nested(fields, 3)?)? });
         }
+        let mut inner = Fields(fields.take_key(3, LENGTH_DELIMITED).then(|| fields.take_delimited())??);
+        let writer_tag = fields.fixed32(4)?;
         let (position, time, body) = (position(Fields(inner.bytes(1)?))?, inner.number(2)?, inner.bytes(3)?);
-        let delivery = PlainDelivery { shard, token: Token(number), position, time, body };
-        inner.0.is_empty().then_some(PlainEvent::Delivery(delivery))
+        let delivery = PlainDelivery { shard, token: Token(number), position, time, body, writer_tag };
+        (inner.0.is_empty() && fields.0.is_empty()).then_some(PlainEvent::Delivery(delivery))
     }
 }
 
@@ -154,14 +155,19 @@ mod tests {
                 number,
                 kind: Some(answer::Kind::Sent(position)),
             }),
-            PlainEvent::Delivery(PlainDelivery { shard, token, position, time, body }) => {
+            PlainEvent::Delivery(PlainDelivery { shard, token, position, time, body, writer_tag }) => {
                 let message = Message {
                     position: Some(position),
                     time,
                     body: body.to_vec().into(),
                     headers: Vec::new(),
                 };
-                event::Kind::Delivery(Delivery { shard: shard.0, token: token.0, message: Some(message) })
+                event::Kind::Delivery(Delivery {
+                    shard: shard.0,
+                    token: token.0,
+                    message: Some(message),
+                    writer_tag,
+                })
             }
         };
         Event { kind: Some(kind) }
@@ -186,7 +192,7 @@ mod tests {
 
         #[test]
         fn an_event_is_decoded_as_by_prost_or_not_at_all_however_its_bytes_are_changed(
-            [shard, number, life, seq, time] in [(); 5].map(|()| number()),
+            [shard, number, life, seq, time, tag] in [(); 6].map(|()| number()),
             body in text(),
             is_answer: bool,
             changes in prop::collection::vec(any::<(prop::sample::Index, u8)>(), 0..3),
@@ -194,7 +200,7 @@ mod tests {
             let (shard, position) = (ShardId(shard as u32), Position::new(life, seq));
             let mut bytes = to_wire(match is_answer {
                 true => PlainEvent::Sent { shard, number, position },
-                false => PlainEvent::Delivery(PlainDelivery { shard, token: Token(number), position, time, body: &body }),
+                false => PlainEvent::Delivery(PlainDelivery { shard, token: Token(number), position, time, body: &body, writer_tag: tag as u32 }),
             }).encode_to_vec();
             prop_assert!(PlainEvent::decode(&bytes).is_some());
 

@@ -84,7 +84,7 @@ mod tests {
         let readers = u64::from(crate::serve::DEFAULT_HTTP_CONNECTIONS) * (51 << 10);
         let usual = core.cache_bytes
             + core.session_bytes
-            + (node.half_sent_bytes + node.buffered_bytes) as u64
+            + (node.half_sent_bytes + node.buffered_bytes + node.buffered_bytes / 4) as u64
             + readers;
         for limit in [2_u64 << 30, 4 << 30, 8 << 30] {
             let all = usual as f64 * share_of(limit) + FIXED_BYTES;

@@ -95,6 +95,12 @@ pub struct Settings {
     /// Send whole messages between zones and to clients, which takes more bytes and less CPU
     #[arg(long, env = "RUNNEL_NO_PACKING")]
     pub no_packing: bool,
+    // This lets a test count on packing on a busy machine. It is off because a node that is short of CPU then fails sends
+    // (journal 4139). Turn it on to test or measure packing itself.
+    /// For tests: pack also when the node is short of CPU
+    #[arg(long, env = "RUNNEL_ALWAYS_PACK", hide = true)]
+    #[serde(skip)]
+    pub always_pack: bool,
     // This lets a test with little load run several workers, and move everything between them. It is off because it only
     // costs time (journal 1441). Turn it on to test a change to the workers.
     /// For tests: change the number of workers and their shares at random, ten times a second
@@ -392,6 +398,7 @@ impl Settings {
             move_rate: self.move_rate.or(fallback.move_rate),
             workers: self.workers.or(fallback.workers),
             shuffle_workers: self.shuffle_workers,
+            always_pack: self.always_pack,
             http: self.http.or(fallback.http),
             http_hosts: if self.http_hosts.is_empty() { fallback.http_hosts } else { self.http_hosts },
             http_origins: if self.http_origins.is_empty() {
@@ -528,6 +535,7 @@ fn configure(settings: Settings) -> Result<runnel_node::Config> {
     Ok(runnel_node::Config {
         tls: settings.credentials()?,
         no_packing: settings.no_packing,
+        always_packs: settings.always_pack,
         insecure: settings.insecure,
         limits: settings.limits(),
         token_keys: settings.verifier()?,

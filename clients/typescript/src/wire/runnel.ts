@@ -613,6 +613,7 @@ export interface Delivery {
   shard: number;
   token: bigint;
   message: Message | undefined;
+  writerTag: number;
 }
 
 export interface Interrupt {
@@ -862,6 +863,7 @@ export interface Followed {
   held: Held | undefined;
   stands: boolean;
   generation: bigint;
+  writerTag: number;
 }
 
 export interface Join {
@@ -4312,7 +4314,7 @@ export const Held: MessageFns<Held> = {
 };
 
 function createBaseDelivery(): Delivery {
-  return { shard: 0, token: 0n, message: undefined };
+  return { shard: 0, token: 0n, message: undefined, writerTag: 0 };
 }
 
 export const Delivery: MessageFns<Delivery> = {
@@ -4328,6 +4330,9 @@ export const Delivery: MessageFns<Delivery> = {
     }
     if (message.message !== undefined) {
       Message.encode(message.message, writer.uint32(26).fork()).join();
+    }
+    if (message.writerTag !== 0) {
+      writer.uint32(37).fixed32(message.writerTag);
     }
     return writer;
   },
@@ -4367,6 +4372,14 @@ export const Delivery: MessageFns<Delivery> = {
             }
 
             message.message = Message.decode(reader, reader.uint32());
+            continue;
+          }
+          case 4: {
+            if (tag !== 37) {
+              break;
+            }
+
+            message.writerTag = reader.fixed32();
             continue;
           }
         }
@@ -5660,6 +5673,7 @@ function createBaseFollowed(): Followed {
     held: undefined,
     stands: false,
     generation: 0n,
+    writerTag: 0,
   };
 }
 
@@ -5688,6 +5702,9 @@ export const Followed: MessageFns<Followed> = {
         throw new globalThis.Error("value provided for field message.generation of type uint64 too large");
       }
       writer.uint32(240).uint64(message.generation);
+    }
+    if (message.writerTag !== 0) {
+      writer.uint32(16381).fixed32(message.writerTag);
     }
     return writer;
   },
@@ -5759,6 +5776,14 @@ export const Followed: MessageFns<Followed> = {
             }
 
             message.generation = reader.uint64() as bigint;
+            continue;
+          }
+          case 2047: {
+            if (tag !== 16381) {
+              break;
+            }
+
+            message.writerTag = reader.fixed32();
             continue;
           }
         }

@@ -427,7 +427,10 @@ impl Worker {
                     body: frame.slice_ref(body),
                     headers: vec![],
                 };
-                self.on_delivery(session, Delivery { shard: shard.0, token: token.0, message: Some(message) })
+                self.on_delivery(
+                    session,
+                    Delivery { shard: shard.0, token: token.0, message: Some(message), writer_tag: 0 },
+                )
             }
         }
     }
@@ -637,7 +640,7 @@ impl Worker {
     }
 
     fn on_delivery(&mut self, session: SessionId, delivery: Delivery) {
-        let Delivery { shard, token, message } = delivery;
+        let Delivery { shard, token, message, .. } = delivery;
         let Some(id) = self.held_channel(session, token) else { return };
         let (channel, message) = (&mut self.channels[id.0 as usize], message.unwrap_or_default());
         if channel.hold != Hold::Live {

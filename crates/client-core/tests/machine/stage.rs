@@ -277,7 +277,12 @@ impl Stage {
                 wire::Message { position: Some(at(seq)), body: vec![0; 36].into(), ..Default::default() };
             self.tell(
                 node,
-                event::Kind::Delivery(wire::Delivery { shard: 1, token: 5, message: Some(message) }),
+                event::Kind::Delivery(wire::Delivery {
+                    shard: 1,
+                    token: 5,
+                    message: Some(message),
+                    writer_tag: 0,
+                }),
             );
         }
     }

@@ -136,12 +136,60 @@ async fn a_live_message_goes_ahead_of_the_backlogs_in_the_inbox() {
 
     let barrier = client.resume("barrier");
     let message = Some(wire::Message { position: Some(at(1)), ..wire::Message::default() });
-    node.tell([event::Kind::Delivery(wire::Delivery { shard, token: 1, message })]).await;
+    node.tell([event::Kind::Delivery(wire::Delivery { shard, token: 1, message, writer_tag: 0 })]).await;
     node.answer_next(DONE).await;
     barrier.await.unwrap();
     for expected in [(1, 1), (2, 2), (3, 2), (2, 3), (3, 3)] {
         assert_eq!(next_message(&inbox).await, expected);
     }
+}
+
+#[tokio::test]
+async fn the_longest_backlog_gets_every_other_turn_and_the_others_share_the_rest() {
+    let mut node = Node::start().await;
+    let client = node.client();
+    let (inbox, mut holders) = (client.inbox(), Vec::new());
+    let backlogs = || (1..=20).map(|token| (token, if token == 7 { 200 } else { 8 }));
+    backlogs().for_each(|(token, _)| client.attach(format!("chat-{token}")).tag(token));
+    let barrier = client.resume("barrier");
+    for (token, backlog) in backlogs() {
+        node.hold_next(token, backlog).await;
+    }
+    node.answer_next(DONE).await;
+    barrier.await.unwrap();
+
+    let mut taken = Vec::new();
+    while let Some((tag, event)) = inbox.try_next() {
+        match event {
+            Event::Attached(outcome) => holders.push(outcome.unwrap()),
+            Event::Message(message) => taken.push((tag, message.position.seq)),
+            other => panic!("{other:?}"),
+        }
+    }
+    let seqs =
+        |taken: &[(u64, u64)], tag| Vec::from_iter(taken.iter().filter(|it| it.0 == tag).map(|it| it.1));
+    assert!(backlogs().all(|(tag, count)| seqs(&taken, tag) == Vec::from_iter(1..=count)));
+    assert!(backlogs().all(|(tag, _)| seqs(&taken[40..240], tag).len() == if tag == 7 { 105 } else { 5 }));
+}
+
+#[tokio::test]
+async fn an_inbox_that_never_runs_dry_lets_other_tasks_run_but_not_after_every_128_events() {
+    let node = Node::start().await;
+    let client = node.client();
+    let (inbox, mut longest) = (client.inbox(), 0);
+    // A pause of the thread can make any one run short.
+    for _ in 0..20 {
+        let other_task = tokio::spawn(async {});
+        let mut run = 0;
+        while !other_task.is_finished() {
+            // An empty name is refused at once.
+            client.send("", "").tag(0);
+            assert!(matches!(inbox.next().await, Some((0, Event::Done(Err(_))))));
+            run += 1;
+        }
+        longest = longest.max(run);
+    }
+    assert!(longest > 129, "{longest}");
 }
 
 #[tokio::test]

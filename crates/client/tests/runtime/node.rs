@@ -78,7 +78,7 @@ impl Node {
         let call = self.answer_next(answer::Kind::Held(wire::Held { token, ..wire::Held::default() })).await;
         let deliveries = (1..=messages).map(|seq| {
             let message = Some(wire::Message { position: Some(at(seq)), ..wire::Message::default() });
-            event::Kind::Delivery(wire::Delivery { shard: call.shard, token, message })
+            event::Kind::Delivery(wire::Delivery { shard: call.shard, token, message, writer_tag: 0 })
         });
         self.tell(deliveries).await;
         call

@@ -327,6 +327,7 @@ impl Node {
             connection.relays = relays.filter(|&node| node != self.view.node).collect();
             connection.shared.raise_cluster_version(hello.cluster_version.max(cluster.version));
             // A client that is ahead of a single node whose disk has gone back has a description of another history.
+            connection.shared.set_unpacks(hello.unpacks);
             connection.shared.set_takes_diffs(hello.takes_diffs && hello.cluster_version <= cluster.version);
             if hello.relay_id != 0 {
                 connection.relay_id = hello.relay_id;

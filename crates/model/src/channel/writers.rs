@@ -92,6 +92,13 @@ impl Record {
         self.writers.is_only(subject)
     }
 
+    /// The subject that has written the last message, if the record has no other writer. Of earlier messages this says
+    /// nothing for certain, since a small part can be rounded away.
+    #[inline]
+    pub fn only_writer(&self) -> Option<SubjectId> {
+        if let Writers::One(only) = self.writers { Some(only) } else { None }
+    }
+
     /// Whether it has more writers than a conversation's two. Each one makes its encoding longer.
     #[inline]
     pub fn has_many_writers(&self) -> bool {

@@ -2,11 +2,13 @@
 
 use bytes::Bytes;
 
-use super::{MAX_SLOTS, Packer, Packing, Protocol, Record, Unpacker, put_string, take_string};
+use super::{
+    MAX_SLOTS, Packer, Packing, Protocol, Record, UNKNOWN_WRITER, Unpacker, put_string, take_string,
+};
 use crate::frame::ITEM_TAG;
 use crate::frequent_calls::{Fields, LENGTH_DELIMITED};
 use crate::frequent_events::{
-    begin_item, begin_nested, nested_len, number_len, position_len, put_number, put_position,
+    WRITER_TAG_KEY, begin_item, begin_nested, nested_len, number_len, position_len, put_number, put_position,
 };
 use crate::{Error, Position, varint};
 
@@ -27,6 +29,7 @@ const FOLLOWED_MESSAGE: u8 = 8;
 const SALT_KEY: [u8; 2] = [0xc5, 0x02];
 const PREVIOUS_KEY: [u8; 2] = [0x90, 0x03];
 const ELAPSED_KEY: [u8; 2] = [0xe0, 0x03];
+const PAGE_WRITER_TAG_KEY: [u8; 2] = [0xfd, 0x7f];
 
 /// A client's end of one connection, on which it has set `Hello.unpacks`.
 #[derive(Debug)]
@@ -42,11 +45,11 @@ impl Default for Client {
 }
 
 impl Client {
-    /// The bytes to write for some whole frames. They stay plain until the node has granted slots.
+    /// The bytes to write for some whole frames. They stay plain unless the node's last grant has slots.
     #[inline]
     pub fn pack(&mut self, frames: Vec<u8>) -> Vec<u8> {
         self.packer.allow(self.unpacker.granted());
-        if self.packer.allowed() == 0 || frames.is_empty() { frames } else { self.packer.pack(&frames) }
+        if self.unpacker.granted() == 0 || frames.is_empty() { frames } else { self.packer.pack(&frames) }
     }
 
     /// See [`Unpacker::unpack`].
@@ -160,13 +163,14 @@ impl Protocol for Events {
         let (shape, shard) = (*key.split_off_first()?, varint::take(&mut key)?);
         let ([life, seq, third, unread], mut id) = (numbers, || varint::take(&mut key));
         let position = Position::new(life, seq);
-        let mut begin = |event, id, field, length| {
+        let mut begin_before = |tail_len, event, id, field, length| {
             out.push(ITEM_TAG);
-            begin_item(out, event, number_len(shard) + number_len(id) + nested_len(length));
+            begin_item(out, event, number_len(shard) + number_len(id) + nested_len(length) + tail_len);
             put_number(out, 1, shard);
             put_number(out, 2, id);
             begin_nested(out, field, length);
         };
+        let mut begin = |event, id, field, length| begin_before(0, event, id, field, length);
         match shape {
             SENT => {
                 begin(1, third, 3, position_len(position));
@@ -200,13 +204,16 @@ impl Protocol for Events {
             }
             DELIVERY | DELIVERY_WITH_HEADERS => {
                 let content = if shape == DELIVERY { nested_len(body.len()) } else { body.len() };
-                begin(2, id()?, 3, nested_len(position_len(position)) + number_len(third) + content);
+                let (token, message) =
+                    (id()?, nested_len(position_len(position)) + number_len(third) + content);
+                begin_before(key.len(), 2, token, 3, message);
                 put_position(out, 1, position);
                 put_number(out, 2, third);
                 if shape == DELIVERY {
                     begin_nested(out, 3, body.len());
                 }
                 out.extend_from_slice(body);
+                out.extend_from_slice(key);
             }
             _ => return None,
         }
@@ -214,7 +221,7 @@ impl Protocol for Events {
     }
 }
 
-/// A hold's token and a follow's number each belong to one channel. The keys without either have no text.
+/// A hold's token and a follow's number each belong to one channel, and a writer tag to one subject. The keys without those have no text.
 #[inline]
 fn read_event<'a>(item: &'a [u8], key: &'a mut Vec<u8>) -> Option<Record<'a>> {
     let event = only(item, 1)?.0;
@@ -222,7 +229,16 @@ fn read_event<'a>(item: &'a [u8], key: &'a mut Vec<u8>) -> Option<Record<'a>> {
         only(event, 1).map(|it| (true, it)).or_else(|| Some((false, only(event, 2)?)))?;
     let (shard, id) = (fields.number(1)?, fields.number(2)?);
     let field = *fields.0.first()? >> 3;
-    let mut inner = only(fields.0, field.into())?;
+    let (mut inner, tail) = (nested(&mut fields, field.into())?, fields.0);
+    let writer_tag = match tail {
+        [WRITER_TAG_KEY, tag @ ..] if !is_answer => u32::from_le_bytes(tag.try_into().ok()?),
+        [] if field == 13 => page_writer_tag(inner.0),
+        [] => 0,
+        _ => return None,
+    };
+    if writer_tag == UNKNOWN_WRITER {
+        return None;
+    }
     let (shape, numbers, body) = match (is_answer, field) {
         (true, 3) => (SENT, read_position(inner, id)?, &[][..]),
         (true, 4) if inner.0.is_empty() => (DONE, [0, 0, id, 0], inner.0),
@@ -233,7 +249,7 @@ fn read_event<'a>(item: &'a [u8], key: &'a mut Vec<u8>) -> Option<Record<'a>> {
             key.extend_from_slice(tail);
             return Some(Record { key, ..record });
         }
-        (true, 13) => (FOLLOWED, [0; 4], inner.0),
+        (true, 13) if writer_tag == 0 => (FOLLOWED, [0; 4], inner.0),
         (false, 3) => {
             let numbers = read_position(nested(&mut inner, 1)?, inner.number(2)?)?;
             only(inner.0, 3)
@@ -244,8 +260,18 @@ fn read_event<'a>(item: &'a [u8], key: &'a mut Vec<u8>) -> Option<Record<'a>> {
     begin_key(key, shape, shard);
     if !matches!(shape, SENT | DONE | APPENDED) {
         varint::put(id, key);
+        key.extend_from_slice(tail);
     }
     Some(Record { key, numbers, hashes: [0; 2], body })
+}
+
+/// It is the last field of an encoded `Followed`. A page that only seems to end in one is merely packed less.
+#[inline]
+fn page_writer_tag(page: &[u8]) -> u32 {
+    match page.split_last_chunk() {
+        Some((rest, tag)) if rest.ends_with(&PAGE_WRITER_TAG_KEY) => u32::from_le_bytes(*tag),
+        _ => 0,
+    }
 }
 
 /// A page with one message that has no headers, and the page's bytes after `end`.

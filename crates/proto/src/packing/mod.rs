@@ -8,7 +8,8 @@
 //!
 //! Lengths are visible through TLS, so compression can betray text to whoever can put guesses beside it. Two rules prevent that:
 //!
-//! 1. A body is compared only with the previous body of its own key, and no key spans two channels.
+//! 1. A body is compared only with the previous body of its own key, and no key spans two channels or two tokens' subjects.
+//!    A message does not name its sender, so on its way to a client the leader gives it a *writer tag* for its key.
 //! 2. Only [whole fields](fields) are left out, so a guess that is partly right saves nothing.
 //!
 //! `docs/reference/protocol.md` has the bytes.
@@ -29,6 +30,13 @@ pub use unpacker::Unpacker;
 pub const MAX_SLOTS: usize = 32 << 10;
 /// The most that a slot keeps of its key and its body together.
 pub const SLOT_BYTES: usize = 1 << 10;
+
+/// The writer tag of messages whose subject is not known. They are compared with nothing.
+pub const UNKNOWN_WRITER: u32 = u32::MAX;
+
+/// No packer makes a frame so many times as long as the most that it may stand for. Operations that stand for nothing could
+/// fill a longer one, and would take long to read.
+const MAX_GROWTH: usize = 8;
 
 /// The first byte of a packed frame. No plain frame begins so, since Protocol Buffers have no field 0.
 const MARKER: u8 = 0;

@@ -46,6 +46,11 @@ impl<P: Protocol> Packer<P> {
         self.table.allowed
     }
 
+    /// How many of those it has used.
+    pub fn used(&self) -> usize {
+        self.table.slots.len()
+    }
+
     /// Lets it use so many slots. The number never falls.
     pub fn allow(&mut self, slots: usize) {
         self.table.allowed = slots.clamp(self.table.allowed, MAX_SLOTS);
@@ -147,6 +152,8 @@ struct Piece<'a> {
 struct WaitingRecord<'a> {
     key: Range<usize>,
     key_hash: u64,
+    /// Most likely its slot.
+    guess: Option<u16>,
     /// Without its key.
     rest: Record<'a>,
 }
@@ -172,9 +179,11 @@ impl<'a, P: Protocol> Packing<'a, P> {
         let (start, key_hash) = (self.keys.len(), self.table.hasher.hash_one(key));
         self.keys.extend_from_slice(key);
         let rest = Record { key: &[], numbers, hashes, body };
+        let guess = self.table.by_key.iter_hash(key_hash).next().copied();
+        self.table.slot(guess).inspect(|slot| slot.prefetch());
         self.push(Piece {
             original,
-            record: Some(WaitingRecord { key: start..self.keys.len(), key_hash, rest }),
+            record: Some(WaitingRecord { key: start..self.keys.len(), key_hash, guess, rest }),
         });
     }
 
@@ -188,17 +197,15 @@ impl<'a, P: Protocol> Packing<'a, P> {
 
     /// Writes the pieces that wait, and gives the output.
     fn flush(&mut self) -> &mut Vec<u8> {
-        let guessed =
-            || self.pieces.iter().filter_map(|piece| self.table.guess(piece.record.as_ref()?.key_hash));
-        guessed().for_each(Slot::prefetch);
-        guessed().for_each(Slot::prefetch_body);
-        for Piece { original, record } in self.pieces.drain(..) {
-            if let Some(WaitingRecord { key, key_hash, rest }) = record
-                && let Some((index, is_new)) = self.table.slot_for(&self.keys[key.clone()], key_hash)
+        let guessed = self.pieces.iter().filter_map(|piece| self.table.slot(piece.record.as_ref()?.guess));
+        guessed.for_each(Slot::prefetch_body);
+        for Piece { original, record } in &self.pieces {
+            if let Some(WaitingRecord { key, key_hash, guess, rest }) = record
+                && let Some((index, is_new)) = self.table.slot_for(&self.keys[key.clone()], *key_hash, *guess)
             {
                 put_operation(if is_new { NEW_KEY } else { KNOWN_KEY }, index, &mut self.out);
                 if is_new {
-                    put_string(&self.keys[key], &mut self.out);
+                    put_string(&self.keys[key.clone()], &mut self.out);
                 }
                 put_record(rest, &mut self.table.slots[index], &mut self.out);
             } else {
@@ -206,13 +213,14 @@ impl<'a, P: Protocol> Packing<'a, P> {
                 self.out.extend_from_slice(original);
             }
         }
+        self.pieces.clear();
         self.keys.clear();
         &mut self.out
     }
 }
 
 #[inline]
-fn put_record(record: Record, slot: &mut Slot, out: &mut Vec<u8>) {
+fn put_record(record: &Record, slot: &mut Slot, out: &mut Vec<u8>) {
     let (mask_at, mut mask) = (out.len(), 0);
     out.push(0);
     for (bit, (old, new)) in slot.numbers.iter_mut().zip(record.numbers).enumerate() {
@@ -260,20 +268,19 @@ fn put_body(body: &[u8], slot: &mut Slot, out: &mut Vec<u8>) -> u8 {
 }
 
 impl Table {
-    /// Most likely the slot of a key with this hash, found without reading any slot.
     #[inline(always)]
-    fn guess(&self, hash: u64) -> Option<&Slot> {
-        self.by_key.iter_hash(hash).next().map(|&index| &self.slots[usize::from(index)])
+    fn slot(&self, index: Option<u16>) -> Option<&Slot> {
+        self.slots.get(usize::from(index?))
     }
 
     /// The key's slot, and whether it has only now got that. `None` if all slots are busy, so that more keys than slots
     /// do not keep displacing each other.
     #[inline]
-    fn slot_for(&mut self, key: &[u8], hash: u64) -> Option<(usize, bool)> {
+    fn slot_for(&mut self, key: &[u8], hash: u64, guess: Option<u16>) -> Option<(usize, bool)> {
         self.records = self.records.wrapping_add(1);
-        let known = self.by_key.find(hash, |&index| self.slots[usize::from(index)].key() == key);
-        let found = match known {
-            Some(&index) => (index.into(), false),
+        let has_key = |&index: &u16| self.slots[usize::from(index)].key() == key;
+        let found = match guess.filter(has_key).or_else(|| self.by_key.find(hash, has_key).copied()) {
+            Some(index) => (index.into(), false),
             None => (self.admit(key, hash)?, true),
         };
         self.slots[found.0].used_at = self.records;

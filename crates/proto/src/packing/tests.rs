@@ -40,7 +40,7 @@ fn send(channel: &str, number: u64, body: &str) -> Request {
 fn delivery(token: u64, seq: u64, body: &str) -> Event {
     let (position, body) = (Some(Position::new(9, seq)), body.to_owned().into());
     let message = Some(Message { position, time: 1_800_000_000_000 + seq, body, headers: vec![] });
-    Event { kind: Some(event::Kind::Delivery(Delivery { shard: 3, token, message })) }
+    Event { kind: Some(event::Kind::Delivery(Delivery { shard: 3, token, message, writer_tag: 0 })) }
 }
 
 fn chunk(text: &str) -> String {
@@ -99,6 +99,7 @@ prop_compose! {
     fn event()(
         [number, life, seq, time] in [(); 4].map(|()| number()),
         (shard, token, body, headers, kind) in (0..2_u32, 0..3_u64, body(), headers(), 0..10),
+        writer_tag in prop::sample::select(&[0, 0, 1, 2, UNKNOWN_WRITER]),
     ) -> Event {
         let position = Position::new(life, seq);
         let message = Message { position: (kind != 6).then_some(position), time, body, headers };
@@ -106,17 +107,18 @@ prop_compose! {
         Event { kind: Some(match kind {
             0 => answer(number, answer::Kind::Sent(position)),
             1 => answer(number, answer::Kind::Done(Empty {})),
-            2 => answer(token, answer::Kind::Followed(Box::new(Followed { messages: vec![message], ..Followed::default() }))),
+            2 => answer(token, answer::Kind::Followed(Box::new(Followed { messages: vec![message], writer_tag, ..Followed::default() }))),
             7 => answer(number, answer::Kind::Appended(Appended { end: Some(position), ..Appended::default() })),
             8 | 9 => answer(token, answer::Kind::Followed(Box::new(Followed {
                 messages: vec![message],
                 after: Some(Position::new(life, seq.saturating_sub(1))),
                 end: Some(Position::new(life, seq.max(number))),
                 stands: kind == 8,
+                writer_tag,
                 ..Followed::default()
             }))),
             3 => event::Kind::Pong(Empty {}),
-            _ => event::Kind::Delivery(Delivery { shard, token, message: Some(message) }),
+            _ => event::Kind::Delivery(Delivery { shard, token, message: Some(message), writer_tag }),
         }) }
     }
 }
@@ -184,6 +186,67 @@ fn even_the_right_guess_saves_nothing_in_another_channel() {
         packed_bytes::<Events>(&[delivery(2, 1, &chunk("x")), delivery(1, 1, &secret), delivery(2, 2, guess)])
     };
     assert_eq!((sent(&secret), delivered(&secret)), (sent(&wrong), delivered(&wrong)));
+}
+
+#[test]
+fn the_right_guess_saves_nothing_for_another_writer_of_the_same_channel() {
+    // A delivery, one with headers, a page with one message, and a page with two.
+    for form in 0..4 {
+        let event = |seq: u64, writer_tag, text| {
+            let headers = Vec::from_iter((form == 1).then(Header::default));
+            let (position, body) = (Some(Position::new(9, seq)), chunk(text).into());
+            let message = Message { position, time: 5, body, headers };
+            let kind = if form < 2 {
+                event::Kind::Delivery(Delivery { shard: 3, token: 1, message: Some(message), writer_tag })
+            } else {
+                let (messages, after) = (vec![message; form - 1], Some(Position::new(9, seq - 1)));
+                let page = Followed { messages, after, end: position, writer_tag, ..Followed::default() };
+                event::Kind::Answer(Answer {
+                    shard: 3,
+                    number: 7,
+                    kind: Some(answer::Kind::Followed(page.into())),
+                })
+            };
+            Event { kind: Some(kind) }
+        };
+        let saves = |[alice, mallory]: [u32; 2]| {
+            let after_secret = |guess| {
+                packed_bytes::<Events>(&[
+                    event(1, mallory, "x"),
+                    event(2, alice, "hunter42"),
+                    event(3, mallory, guess),
+                ])
+            };
+            after_secret("hunter42") != after_secret("zzzzzzzz")
+        };
+        assert_eq!(
+            [[1, 2], [0, 2], [1, UNKNOWN_WRITER], [UNKNOWN_WRITER; 2]].map(saves),
+            [false; 4],
+            "{form}"
+        );
+        assert!(saves([0, 0]) && (form == 3 || saves([1, 1])), "{form}");
+    }
+}
+
+#[test]
+fn a_client_sends_plain_frames_while_it_is_granted_no_slots() {
+    let (mut client, mut node, mut unpacker) =
+        (Client::default(), packer::<Events>(4), Unpacker::<Requests>::new(4));
+    let is_packed_after = |slots| {
+        node.grant(slots);
+        client.unpack(node.pack(&framed(&[delivery(1, 1, "")])).split_off(LENGTH_BYTES).into()).unwrap();
+        let plain = framed(&[send("chat", 1, &chunk("a"))]);
+        let sent = client.pack(plain.clone());
+        assert_eq!(unpacked(&mut unpacker, &sent).unwrap(), plain[LENGTH_BYTES..]);
+        is_packed(&sent[LENGTH_BYTES..])
+    };
+    assert_eq!([0, 4, 0, 4].map(is_packed_after), [false, true, false, true]);
+}
+
+#[test]
+fn a_long_frame_of_operations_that_stand_for_nothing_is_refused_unread() {
+    let is_taken = |bytes| Unpacker::<Requests>::new(0).unpack(vec![0; bytes].into()).is_ok();
+    assert_eq!([100, 1 << 20].map(is_taken), [true, false]);
 }
 
 #[test]

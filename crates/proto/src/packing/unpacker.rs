@@ -29,6 +29,11 @@ impl<P: Protocol> Unpacker<P> {
         self.allowed = slots;
     }
 
+    /// How many slots the other end has used.
+    pub fn used(&self) -> usize {
+        self.slots.len()
+    }
+
     /// How many slots the other end has last granted to this one.
     pub fn granted(&self) -> usize {
         self.granted
@@ -56,6 +61,9 @@ impl<P: Protocol> Unpacker<P> {
     }
 
     fn take_operations(&mut self, packed: &[u8], plain: &mut Vec<u8>) -> Option<()> {
+        if packed.len() > MAX_GROWTH * P::MAX_UNPACKED_BYTES {
+            return None;
+        }
         let (mut rest, checksum) = match packed.strip_prefix(&[MARKER])? {
             rest if P::HAS_CHECKSUM => {
                 rest.split_last_chunk().map(|(rest, checksum)| (rest, Some(*checksum)))?

@@ -99,12 +99,14 @@ fn events_are_packed_between_zones_and_arrive_through_splits_kills_and_pauses() 
         { at = "5s", do = "pause", node = 1, for = "4s" },
         { at = "10s", do = "restart", node = 3 },
     ]"#;
-    let settings = ["nodes=3", "warm_up=3s", "measure=14s", r#"serve_args=["--shards=3"]"#, faults];
+    let settings =
+        ["nodes=3", "warm_up=3s", "measure=14s", r#"serve_args=["--shards=3", "--always-pack"]"#, faults];
     assert_all_arrived(&figures_of(&mut small("tokens-events", &settings)));
 
     // A body has 135 B on average. Without zones it goes whole, though agents could unpack it.
     let [apart, together] = ["zones=3", "zones=0"].map(|zones| {
-        figures_of(&mut small("tokens-events", &["nodes=3", zones, "warm_up=4s", "measure=4s"]))
+        let always = r#"serve_args=["--always-pack"]"#;
+        figures_of(&mut small("tokens-events", &["nodes=3", zones, "warm_up=4s", "measure=4s", always]))
     });
     let sent = |figures: &Value, counter: &str| {
         figures["counters"][counter].as_f64().unwrap() / figures["counters"]["sends"].as_f64().unwrap()

@@ -507,3 +507,31 @@ async fn a_retried_attach_or_lease_whose_group_has_gone_ends_as_unknown() {
         assert_unknown(retry(kind, Meanwhile::GroupIsRemoved).await.1);
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn no_two_subjects_messages_have_one_writer_tag() {
+    use runnel_proto::packing::UNKNOWN_WRITER;
+    use runnel_proto::wire::event::Kind::Delivery;
+
+    let guarded = Guarded::start(1, &[]);
+    let [mut alice, mut eve, mut reader, mut plain_reader] =
+        [("alice", false), ("eve", false), ("reader", true), ("reader", false)].map(|(subject, unpacks)| {
+            guarded.session(&Hello { unpacks, ..hello_with(&guarded.token(subject, &talk(""))) }, SHARD, "")
+        });
+    let _tokens = (reader.attach("a", 0), reader.attach("e", 0), plain_reader.attach("p", 0));
+    let tag_after = |sender: &mut Session, channel, reader: &mut Session| {
+        let Ok(answer::Kind::Sent(position)) = sender.call(channel, 0, send("text")) else { panic!() };
+        let delivered =
+            reader.socket.expect(|event| if let Delivery(it) = event { Some(it.writer_tag) } else { None });
+        let start = Some(wire::follow::Start::After(wire::Position { seq: position.seq - 1, ..position }));
+        let follow = call::Kind::Follow(wire::Follow { start, ..wire::Follow::default() });
+        let Ok(answer::Kind::Followed(page)) = reader.call(channel, 0, follow) else { panic!() };
+        assert_eq!(page.writer_tag, delivered);
+        delivered
+    };
+    let (of_alice, of_eve) = (tag_after(&mut alice, "a", &mut reader), tag_after(&mut eve, "e", &mut reader));
+    assert!(of_alice != of_eve && ![0, UNKNOWN_WRITER].contains(&of_alice));
+    assert_eq!(tag_after(&mut alice, "a", &mut reader), of_alice);
+    assert_eq!(tag_after(&mut eve, "a", &mut reader), UNKNOWN_WRITER);
+    assert_eq!(tag_after(&mut alice, "p", &mut plain_reader), 0);
+}

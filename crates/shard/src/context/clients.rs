@@ -6,7 +6,9 @@
 //! a connection's backlogs hold up neither its pages nor its holds that are nearly caught up.
 //!
 //! Holds whose suspension or back-off has ended enter the ready sets at a limited pace, because thousands can be due at
-//! one instant. They enter one connection at a time, so that their messages and commits share packets.
+//! one instant. They enter one connection at a time, so that their messages and commits share packets. A hold that
+//! commits promptly shows that its consumer and the cluster keep up, and gets most of its turn's cost back. So the pace rises
+//! for as long as commits stay prompt, and falls back as soon as they do not.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -18,6 +20,7 @@ use runnel_model::ids::{ConnectionId, Map, SubjectId};
 use runnel_model::shares::Shares;
 use runnel_model::time::Instant;
 use runnel_proto::grants::Grants;
+use runnel_proto::packing::UNKNOWN_WRITER;
 use runnel_proto::wire::{Event, Hello, Request, event};
 use runnel_proto::{Code, Error, ShardId, frame};
 
@@ -45,6 +48,10 @@ const NODE_FACTOR: usize = 4;
 const MODEST: usize = 1_024;
 /// How many of a connection's resumed holds enter its ready set together.
 const RESUMED_AT_ONCE: usize = 16;
+/// A resumed hold's commit is prompt if it is applied within this time. Live messages may wait about as long behind a crowd.
+const PROMPT: Duration = Duration::from_millis(25);
+/// A hold that commits promptly costs only this part of a turn, so the pace can rise so many times.
+const MAX_SPEED_UP: u32 = 8;
 /// Output below this part of a connection's room is not counted on its way to the socket, which spares a shared write.
 const UNCOUNTED_OUTPUT_DIVISOR: usize = 16;
 /// An idle client pings every five seconds.
@@ -175,6 +182,11 @@ impl Connection {
     }
 }
 
+struct Refund {
+    amount: Duration,
+    until: Instant,
+}
+
 pub struct Clients {
     /// The index of the worker that has these.
     worker: usize,
@@ -203,6 +215,10 @@ pub struct Clients {
     to_serve: VecDeque<ConnectionId>,
     /// Those that have resumed holds, each behind its [rank](Self::ranked).
     resuming: Lane<(u64, ConnectionId)>,
+    /// The holds that have just left that lane, each with what a prompt commit gives back. Only keys are looked up.
+    unconfirmed: Map<(ShardId, HoldId), Refund>,
+    /// When to forget those whose time has passed.
+    prune_at: Instant,
     seed: u64,
 }
 
@@ -227,6 +243,8 @@ impl Clients {
             spare_buffers: SpareBuffers::default(),
             to_serve: VecDeque::new(),
             resuming: Lane::new(TICK),
+            unconfirmed: Map::default(),
+            prune_at: Instant::default(),
             seed,
         }
     }
@@ -475,18 +493,48 @@ impl Clients {
         (id.0.wrapping_mul(self.seed | 1), id)
     }
 
-    /// Lets resumed holds into their ready sets, one in each `interval` on average.
+    /// Lets resumed holds into their ready sets, one in each `interval` on average unless they commit promptly.
     pub fn admit_resumed(&mut self, interval: Duration, now: Instant) {
+        if self.awaits_confirmations() && now >= self.prune_at {
+            self.unconfirmed.retain(|_, refund| now <= refund.until);
+            self.unconfirmed.shrink_to(4 * self.unconfirmed.len());
+            self.prune_at = now + PROMPT;
+        }
         while let Some((_, id)) = self.resuming.next(now) {
             let Some(Connection { resumed, ready, .. }) = self.all.get_mut(&id) else { continue };
             let count = resumed.len().min(RESUMED_AT_ONCE);
-            ready.extend(resumed.drain(..count).map(|(shard, hold)| (shard, Turn::Hold(hold))));
+            for (shard, hold) in resumed.drain(..count) {
+                ready.push_back((shard, Turn::Hold(hold)));
+                let refund = Refund { amount: interval - interval / MAX_SPEED_UP, until: now + PROMPT };
+                self.unconfirmed.insert((shard, hold), refund);
+            }
             if !resumed.is_empty() {
                 self.resuming.join(self.ranked(id));
             }
             self.resuming.charge(interval * count as u32, now);
             self.update(id, |_| {});
         }
+    }
+
+    /// Whether a commit could be that of a hold which has just resumed.
+    #[inline]
+    pub fn awaits_confirmations(&self) -> bool {
+        !self.unconfirmed.is_empty()
+    }
+
+    /// A hold has committed.
+    pub fn confirm_resumed(&mut self, shard: ShardId, hold: HoldId, now: Instant) {
+        if let Some(refund) = self.unconfirmed.remove(&(shard, hold)).filter(|refund| now <= refund.until) {
+            self.resuming.refund(refund.amount);
+        }
+    }
+
+    /// What stands for a message's writer on its way to a client. It differs on each connection, so that it names nobody.
+    pub fn writer_tag(&self, to: ConnectionId, writer: Option<SubjectId>) -> u32 {
+        if !self.all.get(&to).is_some_and(|connection| connection.shared.unpacks()) {
+            return 0;
+        }
+        writer.map_or(UNKNOWN_WRITER, |writer| writer.pseudonym(self.seed ^ to.0).max(1))
     }
 
     /// When more resumed holds may enter the ready sets, if any are waiting.

@@ -36,6 +36,7 @@ pub struct SharedConnection {
     pub(super) backlog: Backlog,
     cluster_version: AtomicU64,
     takes_diffs: AtomicBool,
+    unpacks: AtomicBool,
     questions: Shared<Questions>,
 }
 
@@ -64,6 +65,15 @@ impl SharedConnection {
 
     pub fn set_takes_diffs(&self, takes_diffs: bool) {
         self.takes_diffs.store(takes_diffs, Relaxed);
+    }
+
+    /// Whether what the client is sent may be [packed](runnel_proto::packing).
+    pub fn unpacks(&self) -> bool {
+        self.unpacks.load(Relaxed)
+    }
+
+    pub fn set_unpacks(&self, unpacks: bool) {
+        self.unpacks.store(unpacks, Relaxed);
     }
 
     /// Counts a costly question, unless those of this second have already cost `most`. Says whether it has.

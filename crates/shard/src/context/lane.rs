@@ -64,6 +64,12 @@ impl<Member: Copy + Default + Ord> Lane<Member> {
         let mut busy_until = self.busy_until.lock();
         *busy_until = busy_until.max(now.saturating_sub(self.burst)) + cost;
     }
+
+    /// Gives back part of an earlier turn's cost.
+    pub fn refund(&mut self, amount: Duration) {
+        let mut busy_until = self.busy_until.lock();
+        *busy_until = busy_until.saturating_sub(amount);
+    }
 }
 
 #[cfg(test)]

@@ -327,6 +327,7 @@ impl Leading<'_> {
     /// A group has committed, which ends its loan or renews it, if it has one.
     #[inline]
     fn committed_to(&mut self, subject: Subject, group: GroupId) {
+        self.parts.holds.confirm_resumed(subject.slot, group, &mut self.cx);
         if self.parts.holds.renew_loan(subject.slot, group, &mut self.cx) {
             self.changed(subject, Some(Code::LoanEnded));
         } else if subject.record.is_closed() {

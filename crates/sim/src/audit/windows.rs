@@ -53,7 +53,7 @@ impl Windows {
     pub fn assert_room(
         &mut self,
         connection: ConnectionId,
-        Delivery { shard, token, message }: &Delivery,
+        Delivery { shard, token, message, .. }: &Delivery,
         now: Moment,
     ) {
         let left = self.left.get_mut(&(connection, ShardId(*shard), Token(*token)));

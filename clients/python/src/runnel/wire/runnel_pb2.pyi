@@ -532,14 +532,16 @@ class Held(_message.Message):
     def __init__(self, token: _Optional[int] = ..., committed: _Optional[_Union[Position, _Mapping]] = ..., round: _Optional[int] = ..., paused: _Optional[_Union[Paused, _Mapping]] = ...) -> None: ...
 
 class Delivery(_message.Message):
-    __slots__ = ("shard", "token", "message")
+    __slots__ = ("shard", "token", "message", "writer_tag")
     SHARD_FIELD_NUMBER: _ClassVar[int]
     TOKEN_FIELD_NUMBER: _ClassVar[int]
     MESSAGE_FIELD_NUMBER: _ClassVar[int]
+    WRITER_TAG_FIELD_NUMBER: _ClassVar[int]
     shard: int
     token: int
     message: Message
-    def __init__(self, shard: _Optional[int] = ..., token: _Optional[int] = ..., message: _Optional[_Union[Message, _Mapping]] = ...) -> None: ...
+    writer_tag: int
+    def __init__(self, shard: _Optional[int] = ..., token: _Optional[int] = ..., message: _Optional[_Union[Message, _Mapping]] = ..., writer_tag: _Optional[int] = ...) -> None: ...
 
 class Interrupt(_message.Message):
     __slots__ = ("shard", "token", "lost")
@@ -756,7 +758,7 @@ class Follow(_message.Message):
     def __init__(self, after: _Optional[_Union[Position, _Mapping]] = ..., at_end: _Optional[_Union[Empty, _Mapping]] = ..., wait: _Optional[int] = ..., max_bytes: _Optional[int] = ..., goes_on: bool = ..., round: _Optional[int] = ..., await_creation: bool = ..., generation: _Optional[int] = ..., window: _Optional[int] = ...) -> None: ...
 
 class Followed(_message.Message):
-    __slots__ = ("messages", "after", "end", "form", "held", "stands", "generation")
+    __slots__ = ("messages", "after", "end", "form", "held", "stands", "generation", "writer_tag")
     MESSAGES_FIELD_NUMBER: _ClassVar[int]
     AFTER_FIELD_NUMBER: _ClassVar[int]
     END_FIELD_NUMBER: _ClassVar[int]
@@ -764,6 +766,7 @@ class Followed(_message.Message):
     HELD_FIELD_NUMBER: _ClassVar[int]
     STANDS_FIELD_NUMBER: _ClassVar[int]
     GENERATION_FIELD_NUMBER: _ClassVar[int]
+    WRITER_TAG_FIELD_NUMBER: _ClassVar[int]
     messages: _containers.RepeatedCompositeFieldContainer[Message]
     after: Position
     end: Position
@@ -771,7 +774,8 @@ class Followed(_message.Message):
     held: Held
     stands: bool
     generation: int
-    def __init__(self, messages: _Optional[_Iterable[_Union[Message, _Mapping]]] = ..., after: _Optional[_Union[Position, _Mapping]] = ..., end: _Optional[_Union[Position, _Mapping]] = ..., form: _Optional[_Union[Form, _Mapping]] = ..., held: _Optional[_Union[Held, _Mapping]] = ..., stands: bool = ..., generation: _Optional[int] = ...) -> None: ...
+    writer_tag: int
+    def __init__(self, messages: _Optional[_Iterable[_Union[Message, _Mapping]]] = ..., after: _Optional[_Union[Position, _Mapping]] = ..., end: _Optional[_Union[Position, _Mapping]] = ..., form: _Optional[_Union[Form, _Mapping]] = ..., held: _Optional[_Union[Held, _Mapping]] = ..., stands: bool = ..., generation: _Optional[int] = ..., writer_tag: _Optional[int] = ...) -> None: ...
 
 class Join(_message.Message):
     __slots__ = ("member", "prefix", "room", "keeps_alive", "stands_for")

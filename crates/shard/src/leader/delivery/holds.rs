@@ -19,7 +19,7 @@ use runnel_proto::wire::{Credit, Delivery, Finished, answer, event};
 use runnel_proto::{Code, Position, Token, wire};
 
 use super::abandonment::Reminders;
-use super::{Damaged, Fetch, Fetched, Next, Reader, fetch, take_read};
+use super::{Damaged, Fetch, Fetched, Next, Reader, fetch, take_read, writer_tag};
 use crate::arena::Arena;
 use crate::context::{Clients, Turn};
 use crate::leader::context::LeaderContext;
@@ -390,6 +390,16 @@ impl Holds {
         }
     }
 
+    /// A group has committed. If its hold has only just resumed, that makes room for others.
+    #[inline]
+    pub fn confirm_resumed(&self, slot: SlotId, group: GroupId, cx: &mut LeaderContext) {
+        if cx.local.clients.awaits_confirmations()
+            && let Some(id) = self.find(&cx.state.table, slot, group)
+        {
+            cx.local.clients.confirm_resumed(cx.shard, id, cx.now);
+        }
+    }
+
     /// A group has committed, which renews its loan. Says whether it has one.
     #[inline]
     pub fn renew_loan(&mut self, slot: SlotId, group: GroupId, cx: &mut LeaderContext) -> bool {
@@ -435,7 +445,7 @@ impl Holds {
         cx: &mut LeaderContext,
     ) {
         if self.is_live(id, cx) && self.next_step(id, record, cx) == Ok(seq) {
-            self.push_live(id, record.position(seq), message, entry, cx);
+            self.push_live(id, record, seq, message, entry, cx);
         } else {
             self.wake(id, record, cx);
         }
@@ -446,19 +456,34 @@ impl Holds {
     fn push_live(
         &mut self,
         id: HoldId,
-        position: Position,
+        record: &Record,
+        seq: u64,
         message: &[u8],
         entry: &Bytes,
         cx: &mut LeaderContext,
     ) {
         cx.local.counters.live_deliveries += 1;
+        let position = record.position(seq);
+        // The messages of one append have one writer, and end with the record's last.
+        let writer_tag = writer_tag(self[id].connection, record, record.position(record.last), cx);
         let stored = Stored::decode(message).expect("a leader encoded it");
         let Some(body) = stored.plain_body() else {
-            return self.push(id, stored.to_wire(position, entry).expect("a leader encoded it"), cx);
+            return self.push(
+                id,
+                stored.to_wire(position, entry).expect("a leader encoded it"),
+                writer_tag,
+                cx,
+            );
         };
         let hold = self.count_delivery(id, position, window_cost(body, &[]));
-        let delivery =
-            PlainDelivery { shard: cx.shard, token: hold.token, position, time: stored.time, body };
+        let delivery = PlainDelivery {
+            shard: cx.shard,
+            token: hold.token,
+            position,
+            time: stored.time,
+            body,
+            writer_tag,
+        };
         cx.local.clients.send_with(hold.connection, |out| out.push_delivery(delivery));
     }
 
@@ -471,18 +496,20 @@ impl Holds {
     }
 
     #[inline]
-    fn push(&mut self, id: HoldId, message: wire::Message, cx: &mut LeaderContext) {
+    fn push(&mut self, id: HoldId, message: wire::Message, writer_tag: u32, cx: &mut LeaderContext) {
         let cost = window_cost(&message.body, &message.headers);
         let hold = self.count_delivery(id, message.position.unwrap_or_default(), cost);
-        let delivery = Delivery { shard: cx.shard.0, token: hold.token.0, message: Some(message) };
+        let delivery =
+            Delivery { shard: cx.shard.0, token: hold.token.0, message: Some(message), writer_tag };
         cx.local.clients.send(hold.connection, event::Kind::Delivery(delivery));
     }
 
-    fn push_waiting(&mut self, id: HoldId, message: wire::Message, cx: &mut LeaderContext) {
+    fn push_waiting(&mut self, id: HoldId, record: &Record, message: wire::Message, cx: &mut LeaderContext) {
         let waited = cx.view.clock.earliest(cx.now).saturating_sub(message.time);
         cx.local.timings.backlog_delivery.get_or_insert_default().record(Duration::from_millis(waited), 1);
         cx.local.counters.backlog_deliveries += 1;
-        self.push(id, message, cx);
+        let writer_tag = writer_tag(self[id].connection, record, message.position.unwrap_or_default(), cx);
+        self.push(id, message, writer_tag, cx);
     }
 
     /// The message that a hold may get next, or what it must wait for.
@@ -596,7 +623,7 @@ impl Holds {
                 match fetch(wanted, cx) {
                     Fetched::Messages(messages) => {
                         for message in messages {
-                            self.push_waiting(id, message, cx);
+                            self.push_waiting(id, &record, message, cx);
                         }
                         self.set_wait(id, Wait::Nothing);
                         self.wake(id, &record, cx);
@@ -631,7 +658,7 @@ impl Holds {
         let record = cx.state.record(slot);
         for message in messages {
             if self.next_step(id, &record, cx).ok().map(|seq| record.position(seq)) == message.position {
-                self.push_waiting(id, message, cx);
+                self.push_waiting(id, &record, message, cx);
             }
         }
         self.rewake(id, cx);

@@ -272,3 +272,13 @@ pub fn not_held(oldest: Position, end: Position) -> Error {
     };
     Error::new(Code::NotHeld, format!("the start is no longer held; {held}"))
 }
+
+/// The [writer tag](runnel_proto::packing) of a channel's messages from `first` on. Without access tokens whoever may send
+/// may also read, so there is nothing to keep apart.
+#[inline]
+fn writer_tag(to: ConnectionId, record: &Record, first: Position, cx: &LeaderContext) -> u32 {
+    if !cx.view.config.needs_tokens {
+        return 0;
+    }
+    cx.local.clients.writer_tag(to, record.only_writer().filter(|_| first == record.position(record.last)))
+}

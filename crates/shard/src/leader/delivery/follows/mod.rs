@@ -221,6 +221,10 @@ impl Follows {
             reply_to.redaction.review(id.connection, cx.state.table.key(slot), cx);
         }
         let mut followed = view.answer(&record, reply_to.redaction.apply(messages), &cx.state.summary);
+        if let Some(first) = followed.messages.first() {
+            followed.writer_tag =
+                super::writer_tag(id.connection, &record, first.position.unwrap_or_default(), cx);
+        }
         followed.stands = followed.cost() < asked.window && now < deadline && !followed.is_finished();
         if followed.stands {
             return self.stand(id, followed, &record, cx);

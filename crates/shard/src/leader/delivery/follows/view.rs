@@ -128,6 +128,7 @@ impl View {
             form: record.form().cloned(),
             held: self.cursor.map(|cursor| record.to_held(&cursor)),
             stands: false,
+            writer_tag: 0,
         }
     }
 }
