@@ -8,6 +8,7 @@ import itertools
 import math
 import time
 import uuid
+from collections.abc import AsyncIterator
 from typing import Any
 
 import claude_agent_sdk as sdk
@@ -260,27 +261,34 @@ async def test_a_batch_that_was_given_up_does_not_end_a_session_under_a_reused_k
 
 
 @pytest.mark.parametrize("is_begun_again", [False, True])
-@pytest.mark.parametrize("reads", range(1, 5))
+@pytest.mark.parametrize("taken", range(6))
 async def test_a_load_that_a_deletion_overtakes_gives_no_part_of_a_transcript(
-    reads: int, is_begun_again: bool, client: runnel.Client, monkeypatch: pytest.MonkeyPatch
+    taken: int, is_begun_again: bool, client: runnel.Client, monkeypatch: pytest.MonkeyPatch
 ) -> None:
-    prefix, read, count = uuid.uuid4().hex, client.read, itertools.count()
+    prefix, replay, count = uuid.uuid4().hex, client.replay, itertools.count()
     store, other = (RunnelSessionStore(client, prefix=prefix) for _ in range(2))
     old, new = ([message(f"{age} {n}") | {"text": "x" * 1_200_000} for n in range(3)] for age in "ab")
     for each in old:
         await other.append(KEY, [each])
 
-    async def delete_and_read(*arguments: Any, **options: Any) -> Any:
-        if next(count) == reads:
+    async def delete_if_due() -> None:
+        if next(count) == taken:
             await other.delete(KEY)
             for each in new * is_begun_again:
                 await other.append(KEY, [each])
-        return await read(*arguments, **options)
 
-    monkeypatch.setattr(client, "read", delete_and_read)
-    loaded = await store.load(KEY)
-    assert next(count) > reads
-    assert [each["uuid"] for each in loaded or []] in ([], ["a 0", "a 1", "a 2"], ["b 0", "b 1", "b 2"])
+    async def replay_with_deletion(*arguments: Any, **options: Any) -> AsyncIterator[runnel.Message]:
+        await delete_if_due()
+        async for part in replay(*arguments, **options):
+            yield part
+            await delete_if_due()
+
+    monkeypatch.setattr(client, "replay", replay_with_deletion)
+    loaded = [each["uuid"] for each in await store.load(KEY) or []]
+    assert next(count) > taken
+    assert loaded in ([], ["a 0", "a 1", "a 2"], ["b 0", "b 1", "b 2"])
+    # The six messages make four pages, and a replay is only one ahead, so these precede its last call.
+    assert taken > 3 or "a 0" not in loaded
 
 
 @pytest.mark.parametrize("is_deleted_here", [False, True])
