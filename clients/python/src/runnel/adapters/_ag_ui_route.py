@@ -336,7 +336,7 @@ class _Run:
         self._shown.append(dict(part))
         id = self._message_id
         match kind:
-            case _ if _parts.is_break(part) or part["type"] in (_parts.STATE, _parts.USER_MESSAGE):
+            case _ if _parts.is_break(part) or part["type"] in _parts.PRIVATE:
                 pass
             case _ if goes_on:
                 yield from self._delta(part["text"])

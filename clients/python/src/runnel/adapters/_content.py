@@ -1,6 +1,6 @@
 """Gives a model the images and files in a message or a tool's result, whichever framework has written them.
 
-Content is a list of items in the form of AG-UI, or of either of OpenAI's APIs. Any other value is text.
+Content is a list of items in the form of AG-UI, LangChain or OpenAI's APIs. Any other value is text.
 """
 
 from __future__ import annotations
@@ -11,6 +11,9 @@ from typing import Any
 
 from ..turns import Fail, Part, TurnState
 from ._parts import as_text, for_model
+
+# The field of LangChain's blocks for each type of AG-UI's `source`.
+_LANGCHAIN_FIELDS = {"data": "base64", "url": "url", "file": "file_id"}
 
 
 @dataclass(frozen=True)
@@ -55,6 +58,17 @@ def for_openai(value: Any, is_current: bool = False) -> Any:
     return [_openai_item(item, parsed, is_current) for item, parsed in items]
 
 
+def for_langchain(value: Any) -> Any:
+    if (items := _parse(value)) is None:
+        return as_text(value)
+    return [{"type": "text", "text": it} if isinstance(it, str) else _langchain_block(it) for _, it in items]
+
+
+def is_refusal(error: BaseException) -> bool:
+    """Whether it has a status with which a provider refuses a request's content."""
+    return getattr(error, "status_code", None) in (400, 404, 413, 415, 422)
+
+
 def without_media(value: Any) -> Any:
     """Gives the value itself if it has none, and otherwise text."""
     items = [parsed for _, parsed in _parse(value) or []]
@@ -97,6 +111,12 @@ def _parse_item(item: Any) -> str | _Media | None:
                     }
                     if place != "data" or "mimeType" in more:
                         return _Media(kind, {"type": place, "value": value, **more}, filename)
+        case {"type": "image" | "audio" | "video" | "file" as kind}:
+            for place, field in _LANGCHAIN_FIELDS.items():
+                if field in item:
+                    source = {"type": place, "value": item[field], "mimeType": item.get("mime_type")}
+                    kind = "document" if kind == "file" else kind
+                    return _parse_item({"type": kind, "source": source, "metadata": item.get("extras")})
         case {"type": "binary", "mimeType": str(mime)}:
             kind = it if (it := mime.partition("/")[0]) in ("image", "audio", "video") else "document"
             for field, place in {"data": "data", "url": "url", "id": "file"}.items():
@@ -138,6 +158,13 @@ def _ag_ui_item(item: Any, parsed: str | _Media) -> dict[str, Any]:
         if isinstance(item, dict) and isinstance(item.get(name), kind):
             made[name] = item[name]
     return made
+
+
+def _langchain_block(media: _Media) -> dict[str, Any]:
+    block: dict[str, Any] = {"type": "file" if media.kind == "document" else media.kind}
+    block[_LANGCHAIN_FIELDS[media.source["type"]]] = media.source["value"]
+    block |= {"mime_type": media.source["mimeType"]} if "mimeType" in media.source else {}
+    return block | ({"extras": {"filename": media.filename}} if media.filename else {})
 
 
 def _openai_item(item: Any, parsed: str | _Media, is_current: bool) -> dict[str, Any]:

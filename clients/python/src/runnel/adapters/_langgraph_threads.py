@@ -18,9 +18,9 @@ Json = dict[str, Any]
 MESSAGES = "messages"
 # The channels that start nodes. A copy has none, so a stopped run does not go on.
 _TRIGGERS = ("branch:", "join:", "__start__", "__pregel_tasks")
-_INTERRUPT, _RESUME = "__interrupt__", "__resume__"
+INTERRUPT, _RESUME = "__interrupt__", "__resume__"
 # A task that has written nothing but these will run again from its beginning.
-_NO_OUTPUT = {_INTERRUPT, _RESUME, "__error__"}
+NO_OUTPUT = {INTERRUPT, _RESUME, "__error__"}
 
 
 @dataclass
@@ -88,12 +88,12 @@ class Thread:
         )
         shared = await source._message_ids() if subgraphs else set()
         for namespace, id in subgraphs.items():
-            original, values = await source._memory(namespace, id)
+            original, values = await source.memory(namespace, id)
             if isinstance(values.get(MESSAGES), list):
                 values[MESSAGES] = _exchanged(values[MESSAGES], shared, history)
-            await self._put(namespace, original, values)
+            await self.put(namespace, original, values)
         values = (await self._graph.aget_state(at)).values
-        await self._put("", saved.checkpoint, {key: it for key, it in values.items() if key != MESSAGES})
+        await self.put("", saved.checkpoint, {key: it for key, it in values.items() if key != MESSAGES})
         return True
 
     async def ending(self) -> Ending:
@@ -103,8 +103,8 @@ class Thread:
         found: dict[str, list[tuple[str, bool, bool]]] = {}
         async for saved in self._saver.alist(every_namespace):
             writes = saved.pending_writes or []
-            finished = {task for task, channel, _ in writes if channel not in _NO_OUTPUT}
-            waiting = {task for task, channel, _ in writes if channel == _INTERRUPT} - finished
+            finished = {task for task, channel, _ in writes if channel not in NO_OUTPUT}
+            waiting = {task for task, channel, _ in writes if channel == INTERRUPT} - finished
             ending.tasks |= dict.fromkeys(finished, True) | dict.fromkeys(waiting, False)
             taken = (it for _, channel, it in writes if channel == _RESUME and isinstance(it, list))
             ending.replies += sum(map(len, taken))
@@ -121,7 +121,7 @@ class Thread:
                 ending.subgraphs[namespace] = entries[-1][0]
         return ending
 
-    async def _memory(self, namespace: str, id: str) -> tuple[Json, Json]:
+    async def memory(self, namespace: str, id: str) -> tuple[Json, Json]:
         """A subgraph's checkpoint, and its values."""
         at = self._at(checkpoint_ns=namespace, checkpoint_id=id)
         if (saved := await self._saver.aget_tuple(at)) is None:
@@ -151,7 +151,7 @@ class Thread:
             ids.update(map(_id_of, state.values.get(MESSAGES, [])))
         return ids - {""}
 
-    async def _put(self, namespace: str, original: Json, values: Json) -> None:
+    async def put(self, namespace: str, original: Json, values: Json) -> None:
         versions = dict.fromkeys(values, self._saver.get_next_version(None, None))
         copy = original | {
             "channel_values": values,

@@ -13,6 +13,15 @@ from ..turns import Part
 STATE = "agent_state"
 # The same for a message that the agent has added in the user's role, such as the reply to an interrupt.
 USER_MESSAGE = "agent_user_message"
+# The same for the state of a graph that `langgraph.run` runs.
+GRAPH_STATE = "langgraph_state"
+PRIVATE = (STATE, USER_MESSAGE, GRAPH_STATE)
+# What a model is given for a call that has no result.
+NOT_RUN = "The tool was not run."
+
+
+def approves(reply: Any) -> bool:
+    return (reply.get("approved") if isinstance(reply, dict) else reply) is True
 
 
 def reasoning(text: str) -> Part:

@@ -48,14 +48,13 @@ from openai.types.responses import (
     ResponseReasoningSummaryTextDeltaEvent,
     ResponseTextDeltaEvent,
 )
-from pydantic_core import to_json
 
 from .._limits import Duration
 from ..turns import Part, Turn
 from ..turns._attempt import DEFAULT_WAIT, log
-from ..turns._states import decode
 from . import _content, _parts
 from ._early_results import EarlyResults
+from ._json import as_json
 from ._messages import Messages
 from ._rate_limits import postpone_if_limited
 from ._records import digest
@@ -66,8 +65,6 @@ __all__ = ["input_of", "run"]
 _TEXT_DELTAS = ("response.output_text.delta", "response.refusal.delta")
 _REASONING_DELTAS = ("response.reasoning_summary_text.delta", "response.reasoning_text.delta")
 _LOCAL_TOOLS = (ApplyPatchTool, ComputerTool, CustomTool, LocalShellTool)
-# The statuses with which a provider refuses a request's content.
-_BAD_INPUT = (400, 404, 413, 415, 422)
 # A tool is one step, with whatever models it calls.
 _is_in_tool = contextvars.ContextVar("is_in_tool", default=False)
 
@@ -198,16 +195,12 @@ class _Texts:
 
 def _call_or_result_in(event: StreamEvent) -> Part | None:
     if event.type == "run_item_stream_event":
-        item = _as_json(event.item.raw_item)
+        item = as_json(event.item.raw_item)
         if item.get("type") == "function_call":
             return _parts.tool_call(item["call_id"], item["name"], item["arguments"])
         if item.get("type") == "function_call_output":
             return _parts.tool_result(item["call_id"], item["output"])
     return None
-
-
-def _as_json(value: object) -> Any:
-    return decode(to_json(value, fallback=str, inf_nan_mode="strings", bytes_mode="base64").decode())
 
 
 def _with(original: Any, **attributes: object) -> Any:
@@ -314,7 +307,7 @@ class _Steps:
         self._is_resuming = True
         prompt = _parts.tool_call(request.call_id, request.name or "", request.arguments or "")
         reply = await self._turn.wait(self._name_for("approval", request.call_id), prompt, timeout=timeout)
-        return (reply.get("approved") if isinstance(reply, dict) else reply) is True
+        return _parts.approves(reply)
 
     def _handoff(self, target: Any) -> Any:
         async def invoke(context: RunContextWrapper[Any], arguments: str) -> Agent[Any]:
@@ -340,7 +333,7 @@ class _Steps:
             async def call() -> Any:
                 outside = _is_in_tool.set(True)
                 try:
-                    return _as_json(
+                    return as_json(
                         await invoke_function_tool(function_tool=tool, context=context, arguments=arguments)
                     )
                 finally:
@@ -349,7 +342,7 @@ class _Steps:
             name = self._name_for("tool", context.tool_call_id)
             if name not in self._turn.steps and self._next_response in self._turn.steps:
                 # An earlier attempt went on without it, as after a guardrail's refusal.
-                return "The tool was not run."
+                return _parts.NOT_RUN
             return await self._turn.step(name, call)
 
         async def needs_approval(context: RunContextWrapper[Any], arguments: Any, call_id: str) -> bool:
@@ -435,7 +428,7 @@ async def _stream(model: Model, args: Any, options: Any) -> AsyncGenerator[Any, 
             has_begun = True
             yield event
     except Exception as error:
-        is_refusal = isinstance(error, UserError) or getattr(error, "status_code", None) in _BAD_INPUT
+        is_refusal = isinstance(error, UserError) or _content.is_refusal(error)
         instructions, items, *rest = args
         if has_begun or not is_refusal or (fewer := _without_earlier_media(items)) == items:
             raise

@@ -1,0 +1,166 @@
+"""Makes a turn's answer of what a LangGraph graph does.
+
+The answer is the assistant's and the tools' messages that the graph's nodes have written to `messages`. What
+a model streams, or a subgraph has written so far, is shown in the hope that it will be among them.
+"""
+
+from __future__ import annotations
+
+import asyncio
+from collections import Counter
+from collections.abc import Collection, Hashable, Iterator
+from dataclasses import dataclass
+from typing import Any
+from uuid import UUID
+
+from langchain_core.callbacks import BaseCallbackHandler
+from langchain_core.messages import AIMessage, BaseMessage, ToolMessage, convert_to_messages
+from langgraph.constants import TAG_NOSTREAM
+from langgraph.types import Overwrite
+
+from ..turns import Part, Turn
+from . import _parts
+from ._json import as_json
+from ._messages import Messages
+
+# LangChain names a middleware's nodes so. Their models write summaries and verdicts.
+_HOOKS = (".before_agent", ".before_model", ".after_model", ".after_agent")
+
+
+@dataclass(frozen=True)
+class _Scope:
+    # The ids of the tasks that a call is inside of, outermost first.
+    tasks: tuple[str, ...] = ()
+    is_hidden: bool = False
+
+
+class Answer(BaseCallbackHandler):
+    """Puts parts into `parts`. LangChain calls the `on_` methods, from any thread."""
+
+    run_inline = raise_error = True
+
+    def __init__(self, turn: Turn, messages: Messages, earlier_ids: Collection[str | None]) -> None:
+        self._turn, self._messages, self._earlier_ids = turn, messages, earlier_ids
+        self._soon = asyncio.get_running_loop().call_soon_threadsafe
+        self.parts: asyncio.Queue[Part | None] = asyncio.Queue()
+        self.model_errors: list[BaseException] = []
+        self._scopes: dict[UUID | None, _Scope] = {}
+        self._task_scopes: dict[str, _Scope] = {}
+        # The tasks around each task that has finished, and the messages that it has written.
+        self._written: dict[str, tuple[list[str], list[BaseMessage]]] = {}
+        # The text and the reasoning of the models' calls that are still streaming.
+        self._streams: dict[UUID, dict[str, str]] = {}
+        self._shown: Counter[Hashable] = Counter()
+
+    @property
+    def is_right(self) -> bool:
+        """Whether readers have been shown nothing but the answer. A message may lack its reasoning."""
+        extra = self._shown - Counter(map(_gist, self._due()))
+        return all(isinstance(it, tuple) and it[0] == "reasoning" for it in extra)
+
+    def tasks_around(self, task: str) -> list[str] | None:
+        """None if readers are not to see the task's messages."""
+        scope = self._task_scopes.get(task, _Scope())
+        return None if scope.is_hidden and scope.tasks else list(scope.tasks)
+
+    def take_writes(self, task: str, within: list[str], values: list[Any]) -> None:
+        values = [it.value if isinstance(it, Overwrite) else it for it in values]
+        messages = convert_to_messages(it for v in values for it in (v if isinstance(v, list) else [v]))
+        self._written[task] = within, [it for it in messages if it.id not in self._earlier_ids]
+
+    def catch_up(self) -> None:
+        """Shows what has been written, and has not been streamed."""
+        due: Counter[Hashable] = Counter()
+        for part in self._due():
+            due[gist := _gist(part)] += 1
+            if due[gist] > self._shown[gist]:
+                self._shown[gist] += 1
+                self._put(self._messages.add(part, message := object()))
+                self._put(self._messages.end(message))
+
+    def _due(self) -> Iterator[Part]:
+        latest: dict[object, BaseMessage] = {}
+        for within, messages in self._written.values():
+            # A node that has finished has passed on those of its subgraph's messages that count.
+            if self._written.keys().isdisjoint(within):
+                latest |= {it.id or object(): it for it in messages}
+        for message in latest.values():
+            if isinstance(message, AIMessage):
+                yield from ({"type": kind, "text": text} for kind, text in _texts_of(message).items() if text)
+                for call in message.tool_calls:
+                    yield _parts.tool_call(
+                        call["id"] or "", call["name"], _parts.as_text(as_json(call["args"]))
+                    )
+            elif isinstance(message, ToolMessage):
+                result = message.content if isinstance(message.content, str) else message.content_blocks
+                yield _parts.tool_result(message.tool_call_id, as_json(result))
+
+    def _put(self, parts: Iterator[Part]) -> None:
+        for part in parts:
+            self.parts.put_nowait(part)
+
+    def _enter(self, is_hidden: bool, run_id: UUID, parent_run_id: UUID | None = None, **more: Any) -> None:
+        outer, metadata = self._scopes.get(parent_run_id, _Scope()), more.get("metadata") or {}
+        tasks, task = outer.tasks, metadata.get("langgraph_checkpoint_ns", "").rpartition(":")[2]
+        if task and task not in tasks:
+            self._task_scopes[task], tasks = outer, (*tasks, task)
+        is_hidden |= TAG_NOSTREAM in (more.get("tags") or ())
+        is_hidden |= metadata.get("langgraph_node", "").endswith(_HOOKS)
+        self._scopes[run_id] = _Scope(tasks, is_hidden or outer.is_hidden)
+
+    def on_chain_start(self, *_: Any, **call: Any) -> None:
+        self._enter(False, **call)
+
+    def on_chat_model_start(self, *_: Any, **call: Any) -> None:
+        self._enter(False, **call)
+
+    def on_tool_start(self, *_: Any, **call: Any) -> None:
+        """What a model says inside a tool is that tool's result."""
+        self._enter(True, **call)
+
+    def on_retriever_start(self, *_: Any, **call: Any) -> None:
+        self._enter(True, **call)
+
+    def on_llm_new_token(self, token: Any, *, chunk: Any = None, run_id: UUID, **_: Any) -> None:
+        if hasattr(chunk, "message") and not self._scopes[run_id].is_hidden:
+            self._soon(self._stream, run_id, _texts_of(chunk.message))
+
+    def on_llm_end(self, response: Any, *, run_id: UUID, **_: Any) -> None:
+        self._soon(self._end_stream, run_id)
+        # Each choice of a response repeats its usage.
+        for choice in (choices[0] for choices in response.generations if choices):
+            if usage := getattr(getattr(choice, "message", None), "usage_metadata", None):
+                self._soon(self._add_usage, usage)
+
+    def on_llm_error(self, error: BaseException, *, run_id: UUID, **_: Any) -> None:
+        self.model_errors.append(error)
+        self._soon(self._end_stream, run_id)
+
+    def _add_usage(self, usage: dict[str, int]) -> None:
+        self._turn.add_usage(input_tokens=usage["input_tokens"], output_tokens=usage["output_tokens"])
+
+    def _stream(self, call: UUID, deltas: dict[str, str]) -> None:
+        texts = self._streams.setdefault(call, dict.fromkeys(deltas, ""))
+        for kind, delta in deltas.items():
+            texts[kind] += delta
+            self._put(self._messages.add({"type": kind, "text": delta}, call))
+
+    def _end_stream(self, call: UUID) -> None:
+        self._shown.update(it for it in self._streams.pop(call, {}).items() if it[1])
+        self._put(self._messages.end(call))
+
+    def end_streams(self) -> None:
+        """A node may leave a model's stream before its end."""
+        for call in list(self._streams):
+            self._end_stream(call)
+
+
+def _texts_of(message: BaseMessage) -> dict[str, str]:
+    has_only_text = isinstance(message.content, str) and not message.additional_kwargs
+    blocks: list[Any] = [] if has_only_text else message.content_blocks
+    reasoning = "".join(it.get("reasoning", "") for it in blocks if it["type"] == "reasoning")
+    return {"reasoning": reasoning, "text": str(message.text)}
+
+
+def _gist(part: Part) -> Hashable:
+    return (part["type"], part["text"]) if "text" in part else _parts.as_text(part)

@@ -1,0 +1,219 @@
+"""Carries a graph's state along a conversation's branch, in parts whose `result` readers do not get.
+
+A turn has the whole of the state but for `messages`, so it needs no earlier turn. Of `messages` it has only
+its changes, so a conversation grows in step with its length, and a message goes when its turn is trimmed.
+A turn that the graph has not finished gives the messages in its answer instead, as in the other adapters.
+
+State is held by namespace: the graph's is empty, and each subgraph with `checkpointer=True` has its own.
+"""
+
+from __future__ import annotations
+
+from collections.abc import Iterator, Sequence
+from dataclasses import dataclass, field
+from typing import Any
+
+from langchain_core.messages import AIMessage, BaseMessage, HumanMessage, ToolMessage, convert_to_messages
+
+from ..turns import Part, Turn, TurnState
+from . import _content, _parts
+from ._langgraph_threads import MESSAGES
+from ._langgraph_values import Codec, Packer, Shared, Tree, is_same
+
+# The changes go into a further part after so many bytes of messages, since a step may have about 1 MiB.
+_PART_BYTES = 256 * 1024
+_CODEC = Codec()
+
+Values = dict[str, dict[str, Tree]]
+
+
+@dataclass
+class Memory:
+    """The state that a turn begins with. The graph's messages end with the turn's own."""
+
+    values: Values = field(default_factory=dict)
+    messages: dict[str, list[BaseMessage]] = field(default_factory=lambda: {"": []})
+
+    @classmethod
+    def of(cls, turn: Turn, name: str) -> Memory:
+        memory = cls()
+        for earlier in turn.history:
+            memory._take(earlier, name)
+        memory.messages[""].append(HumanMessage(_content.for_langchain(turn.content), id=turn.id))
+        return memory
+
+    def _take(self, turn: TurnState, name: str) -> None:
+        own = [
+            it
+            for it in turn["parts"]
+            if it["type"] == _parts.GRAPH_STATE and it.get("name") == name and it.get("result")
+        ]
+        changes = [change for it in own for change in Packer().unpack(it["result"])]
+        if changes[-1:] == [["end"]]:
+            self.messages[""].append(HumanMessage(_content.for_langchain(turn["content"]), id=turn["id"]))
+        else:
+            self.messages[""] += _messages_in(turn)
+            changes = [it for it in changes if it[0] == "begin"]
+        for change in changes:
+            self._apply(change)
+
+    def _apply(self, change: list[Any]) -> None:
+        match change:
+            case ["begin", values, namespaces]:
+                self.values = values
+                self.messages = {it: self.messages.get(it, []) for it in namespaces}
+            case ["set", namespace, key, value]:
+                self.values.setdefault(namespace, {})[key] = value
+            case ["unset", namespace, key]:
+                self.values.get(namespace, {}).pop(key, None)
+            case ["remove", namespace, ids]:
+                gone = set(ids)
+                self.messages[namespace] = [
+                    it for it in self.messages.get(namespace, []) if it.id not in gone
+                ]
+            case ["replace", namespace, tree]:
+                messages, message = self.messages.get(namespace, []), _CODEC.decode(tree)
+                messages[:] = (message if it.id == message.id else it for it in messages)
+            case ["insert", namespace, tree, before]:
+                messages = self.messages.setdefault(namespace, [])
+                messages.insert(_index_of(before, messages), _CODEC.decode(tree))
+
+    def without_earlier_media(self) -> Memory:
+        asked = self.messages[""][-1]
+        messages = {
+            namespace: [it if it is asked else _without_media(it) for it in earlier]
+            for namespace, earlier in self.messages.items()
+        }
+        return Memory(self.values, messages)
+
+    @property
+    def has_only_messages(self) -> bool:
+        return not self.values and len(self.messages) == 1
+
+    def beginning(self) -> str:
+        return Packer().pack([["begin", self.values, list(self.messages)]])
+
+    def begin_with(self, beginning: str) -> None:
+        self._apply(*Packer().unpack(beginning))
+
+    def changes_to(self, state: dict[str, dict[str, Any]], turn_id: str) -> Iterator[str]:
+        """The results of the parts that make `state` of this memory."""
+        changes: list[list[Any]] = []
+        size = 0
+        for change in self._changes_to(state, turn_id):
+            own = sum(len(it.data) for it in change if isinstance(it, Shared))
+            if size and size + own > _PART_BYTES:
+                yield Packer().pack(changes)
+                changes, size = [], 0
+            changes.append(change)
+            size += own
+        yield Packer().pack([*changes, ["end"]])
+
+    def _changes_to(self, state: dict[str, dict[str, Any]], turn_id: str) -> Iterator[list[Any]]:
+        for namespace, values in state.items():
+            before = self.values.get(namespace, {})
+            yield from (["unset", namespace, key] for key in before if key not in values)
+            for key, value in values.items():
+                if key == MESSAGES and (namespace == "" or _are_messages(value)):
+                    messages = _mended(convert_to_messages(value), turn_id)
+                    yield from _differences(namespace, self.messages.get(namespace, []), messages)
+                elif (tree := _CODEC.encode(value)) != before.get(key) or key not in before:
+                    yield ["set", namespace, key, tree]
+
+
+def _are_messages(value: Any) -> bool:
+    return isinstance(value, list) and all(isinstance(it, BaseMessage) for it in value)
+
+
+def _index_of(id: str | None, messages: list[BaseMessage]) -> int:
+    """None is the end. A message that is missing has been trimmed, with all before it."""
+    if id is None:
+        return len(messages)
+    return next((index for index, it in enumerate(messages) if it.id == id), 0)
+
+
+def _differences(namespace: str, old: list[BaseMessage], new: list[BaseMessage]) -> Iterator[list[Any]]:
+    indexes = {it.id: index for index, it in enumerate(old)}
+    kept: dict[str | None, BaseMessage] = {}
+    # Each new message, with the id of the kept one that follows it.
+    added: list[tuple[BaseMessage, str | None]] = []
+    following, limit = None, len(old)
+    for message in reversed(new):
+        if indexes.get(message.id, limit) < limit:
+            following, limit = message.id, indexes[message.id]
+            kept[message.id] = message
+        else:
+            added.append((message, following))
+    if gone := [it.id for it in old if it.id not in kept]:
+        yield ["remove", namespace, gone]
+    for id, message in kept.items():
+        if not is_same(message, old[indexes[id]]):
+            yield ["replace", namespace, _CODEC.encode(message)]
+    for message, following in reversed(added):
+        yield ["insert", namespace, _CODEC.encode(message), following]
+
+
+def _mended(messages: Sequence[BaseMessage], turn_id: str) -> list[BaseMessage]:
+    """Gives each message an id of its own, and each call a result, since models refuse a call without."""
+    mended: list[BaseMessage] = []
+    unanswered: list[str] = []
+    for message in [*messages, None]:
+        if isinstance(message, ToolMessage):
+            unanswered = [it for it in unanswered if it != message.tool_call_id]
+        else:
+            mended += (ToolMessage(_parts.NOT_RUN, tool_call_id=it, status="error") for it in unanswered)
+            unanswered = (
+                [it["id"] or "" for it in message.tool_calls] if isinstance(message, AIMessage) else []
+            )
+        mended += [message] if message else []
+    ids: set[str | None] = {None}
+    for index, it in enumerate(mended):
+        if it.id in ids:
+            mended[index] = it.model_copy(update={"id": f"{turn_id}/{index}"})
+        ids.add(it.id)
+    return mended
+
+
+def _messages_in(turn: TurnState) -> list[BaseMessage]:
+    content, parts = _content.of_earlier_turn(turn)
+    messages: list[BaseMessage] = [HumanMessage(_content.for_langchain(content), id=turn["id"])]
+    for index, part in enumerate(parts):
+        if not _parts.is_break(part):
+            _add(part, messages, f"{turn['id']}/{index}")
+    return _mended(_with_results_after_calls(messages), f"{turn['id']}/mended")
+
+
+def _add(part: Part, messages: list[BaseMessage], id: str) -> None:
+    if part["type"] == "text":
+        messages.append(AIMessage(_parts.as_text(part["text"]), id=id))
+    elif part["type"] == _parts.USER_MESSAGE:
+        messages.append(HumanMessage(_content.for_langchain(part["result"]), id=id))
+    elif part["type"] == "tool_result":
+        messages.append(ToolMessage(_content.for_langchain(part["result"]), tool_call_id=part["id"], id=id))
+    else:
+        if not isinstance(caller := messages[-1], AIMessage):
+            messages.append(caller := AIMessage("", id=id))
+        arguments = part["arguments"] if isinstance(part["arguments"], dict) else {}
+        caller.tool_calls.append(
+            {"type": "tool_call", "id": part["id"], "name": part["name"], "args": arguments}
+        )
+
+
+def _with_results_after_calls(messages: list[BaseMessage]) -> list[BaseMessage]:
+    """Nodes that run side by side may have put other messages between the two."""
+    groups: list[list[BaseMessage]] = []
+    callers: dict[str | None, list[BaseMessage]] = {}
+    for message in messages:
+        if isinstance(message, ToolMessage):
+            callers[message.tool_call_id].append(message)
+        else:
+            groups.append([message])
+            callers |= {it["id"]: groups[-1] for it in getattr(message, "tool_calls", ())}
+    return [it for group in groups for it in group]
+
+
+def _without_media(message: BaseMessage) -> BaseMessage:
+    if isinstance(message.content, str) or isinstance(message, AIMessage):
+        return message
+    content = _content.without_media(blocks := message.content_blocks)
+    return message if content is blocks else message.model_copy(update={"content": content})

@@ -1,0 +1,197 @@
+"""Answers a turn with a LangGraph graph. docs/build/turns-langgraph.md is the guide.
+
+Each turn has a thread of its own. It begins with the state of the turn's branch (`_langgraph_memory`). Its
+checkpoints are the turn's steps (`_langgraph_saver`), from which a later attempt goes on (journal 4240).
+"""
+
+from __future__ import annotations
+
+import asyncio
+import contextlib
+from collections.abc import AsyncGenerator, Mapping
+from typing import Any
+
+from langchain_core.runnables import RunnableConfig
+from langchain_core.runnables.config import merge_configs
+from langgraph.channels import LastValue
+from langgraph.checkpoint.base import empty_checkpoint
+from langgraph.graph.state import CompiledStateGraph
+from langgraph.types import Command, Interrupt, StateSnapshot
+
+from .._limits import Duration
+from ..turns import Part, Turn
+from ..turns._attempt import DEFAULT_WAIT, Restart, log
+from . import _content, _parts
+from ._json import as_json
+from ._langgraph_answer import Answer
+from ._langgraph_memory import Memory
+from ._langgraph_saver import Saver
+from ._langgraph_threads import MESSAGES, Thread
+from ._langgraph_values import Codec, copy_of
+from ._rate_limits import postpone_if_limited
+from ._runs import Run
+
+__all__ = ["run"]
+
+Graph = CompiledStateGraph[Any, Any, Any, Any]
+# The id of the checkpoint that a thread begins with, which stored checkpoints name as their parent.
+_FIRST_CHECKPOINT = "00000000-0000-6000-8000-000000000000"
+
+
+async def run(
+    graph: Graph,
+    turn: Turn,
+    *,
+    name: str = "graph",
+    input: Mapping[str, Any] | None = None,
+    context: Any = None,
+    config: RunnableConfig | None = None,
+    show_results: bool = False,
+    approval_timeout: Duration = DEFAULT_WAIT,
+) -> AsyncGenerator[str | Part, None]:
+    """Yields the graph's answer. The turn waits for a person at each `interrupt`.
+
+    Args:
+        graph: Its state has `messages`, with a reducer. Its own checkpointer is not used.
+        name: Tells this graph's steps and state from those of the conversation's other graphs.
+        input: Further keys of the graph's input, whose `messages` is the turn's message.
+        context: This and `config` go to the graph. Nodes find the turn in `config["configurable"]["turn"]`.
+        show_results: Lets every reader of the conversation see the tools' results.
+        approval_timeout: An `interrupt` that has had no reply after so long returns None.
+    """
+    _check(graph, config or {})
+    with Run(turn, "checkpoint", name) as own:
+        memory = Memory.of(turn, name)
+        # The turn keeps the state that it begins with, since the earlier turns may be trimmed while it waits.
+        beginning = own.step_name(0)
+        if beginning in turn.steps or not (memory.has_only_messages or own.step_name(1) in turn.steps):
+            memory.begin_with(await turn.step(beginning, memory.beginning))
+            yield {"type": _parts.GRAPH_STATE, "name": name, "result_step": beginning}
+        graph_run = _GraphRun(graph, turn, own, memory, config, context)
+        parts = graph_run.answer.parts
+        task = asyncio.create_task(graph_run.finish(input or {}, approval_timeout))
+        task.add_done_callback(lambda _: parts.put_nowait(None))
+        try:
+            while (part := await parts.get()) is not None:
+                if part["type"] == "text" and len(part) == 2:
+                    yield part["text"]
+                else:
+                    yield part if show_results else await own.conceal(part)
+                parts.task_done()
+            state = task.result()
+        finally:
+            task.cancel()
+            await asyncio.gather(task, return_exceptions=True)
+        for changes in graph_run.memory.changes_to(state, turn.id):
+            yield await own.conceal({"type": _parts.GRAPH_STATE, "name": name, "result": changes})
+
+
+def _check(graph: Graph, config: RunnableConfig) -> None:
+    if not isinstance(graph, CompiledStateGraph):
+        raise TypeError(f"run takes a compiled StateGraph, not a {type(graph).__name__}")
+    if isinstance(graph.channels.get(MESSAGES), LastValue | None):
+        raise TypeError("the graph's state needs the key 'messages' with a reducer, as MessagesState has")
+    if given := {"thread_id", "checkpoint_id", "checkpoint_ns"} & config.get("configurable", {}).keys():
+        raise ValueError(f"the conversation's branch decides the graph's state, so leave {min(given)} out")
+
+
+class _GraphRun:
+    def __init__(
+        self, graph: Graph, turn: Turn, own: Run, memory: Memory, config: RunnableConfig | None, context: Any
+    ) -> None:
+        self._turn, self._own, self._context = turn, own, context
+        self._refusal_step = f"refused-{own.prefix}input"
+        self.memory = memory.without_earlier_media() if self._refusal_step in turn.steps else memory
+        self._codec = Codec(self.memory.messages)
+        self.answer = Answer(turn, own.messages, {it.id for it in memory.messages[""]})
+        self._saver = Saver(turn, own, self._codec, self.answer)
+        self._graph: Graph = graph.copy({"checkpointer": self._saver})
+        place: Any = {"configurable": {"thread_id": turn.id, "turn": turn}}
+        self._place, self._thread = place, Thread(self._graph, place)
+        self._config = merge_configs(config, place, {"callbacks": [self.answer]})
+
+    async def finish(self, input: Mapping[str, Any], timeout: Duration) -> dict[str, dict[str, Any]]:
+        """Runs the graph to its end, and gives its state and its subgraphs' by their namespaces."""
+        await self._begin()
+        if not self._saver.replay():
+            await self._advance({MESSAGES: [copy_of(self.memory.messages[""][-1])], **input})
+        elif not (await self._state()).interrupts:
+            await self._advance(None)
+        replies: dict[str, Any] = {}
+        while interrupts := (state := await self._state()).interrupts:
+            if not (asked := {it.id: it for it in interrupts if it.id not in replies}):
+                raise RuntimeError("the graph has not taken the replies to its interrupts")
+            # A wait ends the attempt, and readers must have the answer so far by then.
+            await self.answer.parts.join()
+            for id, interrupt in asked.items():
+                name = f"interrupt-{self._own.prefix}{id}"
+                reply = await self._turn.wait(name, as_json(interrupt.value), timeout=timeout)
+                replies[id] = _resume_value(interrupt, reply)
+            # A graph may still show an interrupt that its subgraph has passed. LangGraph would give that
+            # reply to the subgraph's next question.
+            due = {id: replies[id] for id in asked.keys() - self._saver.passed_interrupts}
+            await self._advance(Command(resume=due) if due else None)
+        if state.next:
+            raise RuntimeError(f"the graph has a breakpoint at {state.next[0]!r}; call interrupt() instead")
+        return {"": state.values} | await self._subgraphs()
+
+    async def _begin(self) -> None:
+        memory, first = self.memory, {**empty_checkpoint(), "id": _FIRST_CHECKPOINT}
+        for namespace in memory.values.keys() | memory.messages.keys():
+            values = {key: self._codec.decode(it) for key, it in memory.values.get(namespace, {}).items()}
+            if namespace in memory.messages:
+                values[MESSAGES] = memory.messages[namespace][: None if namespace else -1]
+            await self._thread.put(namespace, first, values)
+
+    async def _state(self) -> StateSnapshot:
+        return await self._graph.aget_state(self._place)
+
+    async def _advance(self, input: Any) -> None:
+        # The mode makes models stream. `Answer` hears their tokens, and knows which are inside tools.
+        events: Any = self._graph.astream(
+            input,
+            self._config,
+            context=self._context,
+            stream_mode="messages",
+            subgraphs=True,
+            durability="sync",
+        )
+        try:
+            async with contextlib.aclosing(events):
+                async for _ in events:
+                    pass
+        except Exception as error:
+            postpone_if_limited(error, self._turn.attempt)
+            await self._restart_if_refused(error)
+            raise
+        self.answer.end_streams()
+        if not self.answer.is_right:
+            raise Restart
+
+    async def _restart_if_refused(self, error: Exception) -> None:
+        """Goes on without the earlier turns' images, or they would fail every turn."""
+        is_refusal = isinstance(error, ValueError) or _content.is_refusal(error)
+        if (
+            is_refusal
+            and error in self.answer.model_errors
+            and self.memory.without_earlier_media() != self.memory
+        ):
+            log.warning("a model has refused its input, and is asked again without earlier images: %s", error)
+            await self._turn.step(self._refusal_step, lambda: True)
+            raise Restart from error
+
+    async def _subgraphs(self) -> dict[str, dict[str, Any]]:
+        """The state of those with a memory. Any other has its task's id in its namespace."""
+        known = self._saver.checkpoints
+        ran = [it for it, ids in known.items() if it and ":" not in it and set(ids) - {_FIRST_CHECKPOINT}]
+        return {it: (await self._thread.memory(it, next(reversed(known[it]))))[1] for it in ran}
+
+
+def _resume_value(interrupt: Interrupt, reply: Any) -> Any:
+    """LangChain's `HumanInTheLoopMiddleware` wants a decision for each call, but a page may send a bool."""
+    match interrupt.value, reply:
+        case _, {"decisions": _}:
+            return reply
+        case {"action_requests": list(calls), "review_configs": _}, _:
+            return {"decisions": [{"type": "approve" if _parts.approves(reply) else "reject"} for _ in calls]}
+    return reply
