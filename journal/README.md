@@ -395,3 +395,4 @@ When you add an entry, add one line for it to the list where it belongs.
 - [4138](4138-large-messages-wait-for-the-log.md) Large messages wait in their sockets while the log is behind.
 - [4139](4139-packing-yields.md) Nothing is packed by or for a node whose input waits, or on a link where it saves little.
 - [4240](4240-a-graph-s-checkpoints-are-steps.md) A LangGraph graph's checkpoints are steps. A turn stores its changes of `messages`, and the other keys whole.
+- [4250](4250-a-replay-must-not-change-what-was-approved.md) A replay must not change what was approved, nor repeat or lose what was done.

@@ -184,7 +184,38 @@ test("a tool without `execute` is run by the page, once", async (t) => {
   await chat.sendMessage({ text: "Where" });
   const calls = "[tool-locate output-available]".repeat(2);
   await shows(chat, "ready", "user: Where", `assistant: ${calls}Got Place 2`);
-  deepEqual(asked, ["call_0", "call_1"]);
+  deepEqual(asked, [`${chat.messages[0]!.id}/call_0`, `${chat.messages[0]!.id}/call_1`]);
+  deepEqual(
+    chat.lastMessage!.parts.filter(isToolUIPart).map(({ toolCallId }) => toolCallId),
+    asked,
+  );
+});
+
+test("a late output is not that of the next turn's call, and one that loses to another tab is no error", async (t) => {
+  const { stage } = await setUp(t, { Where: () => [{ call: "locate" }] });
+  const [asked, errors] = [[] as string[], [] as Error[]];
+  const onError = (error: Error) => errors.push(error);
+  const chat = await stage.tab("c", {
+    onError,
+    onToolCall: ({ toolCall }) => void asked.push(toolCall.toolCallId),
+  });
+  const other = await stage.tab("c", { onError });
+  await chat.sendMessage({ text: "Where" });
+  await until(() => asked.length === 1);
+  await chat.regenerate();
+  await until(() => asked.length === 2 && other.conversation!.turns[1]?.wait);
+  await chat.addToolOutput({ tool: "locate", toolCallId: asked[0]!, output: "old" });
+  deepEqual(chat.conversation!.pendingReplies, []);
+
+  for (const [index, tab] of [chat, other].entries())
+    void tab.addToolOutput({ tool: "locate", toolCallId: asked[1]!, output: `new ${index}` });
+  match((await stage.reaches("c", "completed")).text, /^Got new [01]$/);
+  await until(() =>
+    [chat, other].every((tab) =>
+      tab.conversation!.pendingReplies.every(({ status }) => status !== "sending"),
+    ),
+  );
+  deepEqual(errors, []);
 });
 
 test("files, metadata and a body reach the handler, and come back after a reload", async (t) => {
@@ -237,4 +268,24 @@ test("a chat that is not open, as on a server or after its page has gone, makes 
   t.after(() => chat.dispose());
   await chat.stop();
   deepEqual([chat.conversation, chat.messages, fetch.mock.callCount()], [undefined, [], 0]);
+});
+
+test("a refused message that outlasts a reload is still an error", async (t) => {
+  const { stage } = await setUp(t);
+  const items = new Map<string, string>();
+  const storage = {
+    getItem: (key: string) => items.get(key) ?? null,
+    setItem: (key: string, value: string) => void items.set(key, value),
+    removeItem: (key: string) => void items.delete(key),
+  };
+  const chat = await stage.tab("c", { storage });
+  stage.mayRead = false;
+  await chat.sendMessage({ text: "Hi" });
+  await chat.dispose();
+  stage.mayRead = true;
+  const reloaded = await stage.tab("c", { storage });
+  await shows(reloaded, "error", "user: Hi");
+  match(reloaded.error!.message, /may not use/);
+  await reloaded.regenerate();
+  await shows(reloaded, "ready", "user: Hi", "assistant: Re Hi");
 });

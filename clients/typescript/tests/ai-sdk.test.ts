@@ -397,6 +397,7 @@ test("reasoning, sources, files and a provider's own tools are played back, and 
   const prompts = model.doStreamCalls.map(({ prompt }) => JSON.stringify(prompt));
   equal(prompts.length, 3);
   match(prompts[1]!, /"signature":"s".*secret page/);
+  match(prompts[2]!, /"role":"assistant","content":\[{"type":"file","data":{"type":"data","data":"AQID"}/);
   for (const prompt of prompts.slice(1))
     match(prompt, /"type":"content".*"data":{"type":"data","data":"AQID"}/);
 });
@@ -426,4 +427,94 @@ test("a bad file in a stopped turn, and another handler's parts, fail no later t
     await stage.reaches(`c${index}`, "completed");
     deepEqual(resultsIn(stage.prompts.at(-1)!), ["own result"]);
   }
+});
+
+test("an approved call runs with the input that was shown, although a repair would differ", async (t) => {
+  const stage = await Stage.open(t, cluster.servers, (prompt) =>
+    isAfterTools(prompt) ? ["Done."] : [{ call: "pay", input: { amount: "five" } }],
+  );
+  const [amounts, paid] = [[5, 500], [] as unknown[]];
+  const inputSchema = z.object({ amount: z.number() });
+  const pay = tool({ inputSchema, needsApproval: true, execute: (input) => paid.push(input) });
+  await stage.serve((turn) =>
+    run(turn, {
+      model: stage.model,
+      tools: { pay },
+      repairToolCall: async ({ toolCall }) => ({ ...toolCall, input: `{"amount": ${amounts.shift()}}` }),
+    }),
+  );
+  await stage.turns.send("c", "Go");
+  deepEqual(((await replyTo(stage, true)) as { arguments: object }).arguments, { amount: 5 });
+  await stage.reaches("c", "completed");
+  deepEqual([paid, amounts], [[{ amount: 5 }], [500]]);
+});
+
+test("an approved call is not made if a deploy has changed its input", async (t) => {
+  const names = ["guarded", "freed", "page"];
+  const stage = await Stage.open(t, cluster.servers, (prompt) =>
+    isAfterTools(prompt) ? ["Done."] : [{ call: questionIn(prompt) }],
+  );
+  const runs: string[] = [];
+  await stage.serve((turn) => {
+    const isOld = turn.attempt === 1;
+    const inputSchema = z.object({ currency: z.string().default(isOld ? "JPY" : "USD") });
+    const tools = {
+      guarded: noting(runs, "guarded", { inputSchema, needsApproval: true }),
+      freed: noting(runs, "freed", { inputSchema, needsApproval: isOld }),
+      page: noting(runs, "page", { inputSchema, needsApproval: isOld, execute: undefined }),
+    };
+    return run(turn, { model: stage.model, tools });
+  });
+  for (const name of names) {
+    await stage.turns.send("c", name);
+    await replyTo(stage, true);
+    await stage.reaches("c", "completed");
+    match(`${stage.prompts.at(-1)!.at(-1)!.content}`, /input has changed/);
+  }
+  deepEqual(runs, []);
+});
+
+test("a stop or an error while stored responses are played back loses no call that was made", async (t) => {
+  const stage = await Stage.open(t, cluster.servers, (prompt) => {
+    if (questionIn(prompt) === "Next") return ["Fine."];
+    return isAfterTools(prompt) ? [{ call: "pay" }] : ["Let me see.", { call: "mail" }];
+  });
+  const tools = { mail: noting([], "mail"), pay: noting([], "pay", { needsApproval: true }) };
+  await stage.serve((turn) => {
+    // This stands for whatever takes its time over the stream, as `smoothStream` does.
+    const experimental_transform = () =>
+      new TransformStream({
+        async transform(event, stream) {
+          if (turn.attempt > 1 && event.type === "text-end") {
+            // This read lets the text reach the turn first.
+            await stage.turns.read("c");
+            if (turn.content === "failed") throw new Error("broken");
+            await stage.turns.stop("c");
+            await until(() => turn.signal.aborted);
+          }
+          stream.enqueue(event);
+        },
+      });
+    return run(turn, { model: stage.model, tools, experimental_transform });
+  });
+  for (const status of ["stopped", "failed"] as const) {
+    await stage.turns.send("c", status, { parent: null });
+    await replyTo(stage, true);
+    await stage.reaches("c", status);
+    await stage.turns.send("c", "Next");
+    await stage.reaches("c", "completed");
+    deepEqual(resultsIn(stage.prompts.at(-1)!), ["secret of mail"]);
+  }
+});
+
+test("a made-up tool whose name the provider refuses fails no later turn", async (t) => {
+  const stage = await Stage.open(t, cluster.servers, (prompt) => {
+    if (JSON.stringify(prompt).includes('"name":"multi.parallel"')) return { status: 400 };
+    return questionIn(prompt) === "Go" ? [{ call: "multi.parallel" }] : ["Fine."];
+  });
+  await stage.serve((turn) => run(turn, { model: stage.model, tools: { look: noting([], "look") } }));
+  await stage.turns.send("c", "Go");
+  await stage.reaches("c", "failed");
+  await stage.turns.send("c", "Next");
+  equal((await stage.reaches("c", "completed")).text, "Fine.");
 });

@@ -5,12 +5,25 @@
  * the SDK makes of the call in a later attempt. So a deploy may drop a tool, or change its schema or its approval.
  */
 
-import type { JSONValue, ModelMessage, TextStreamPart, Tool, ToolResultPart, ToolSet } from "ai";
+import { createHash } from "node:crypto";
+import { isDeepStrictEqual } from "node:util";
+
+import type {
+  JSONValue,
+  ModelMessage,
+  TextStreamPart,
+  Tool,
+  ToolCallRepairFunction,
+  ToolResultPart,
+  ToolSet,
+} from "ai";
 
 import { Fail, Postpone, type Turn } from "../turns/attempt.js";
 import { isObject } from "./content.js";
 import { revived, storable } from "./files.js";
 import { type CallPart, type ResultPart, TOOL_REQUEST, verdictOf } from "./parts.js";
+
+const CHANGED = "The call was not made, since its input has changed after approval was asked for.";
 
 export interface Outcome {
   forModel: ToolResultPart["output"];
@@ -58,16 +71,29 @@ export class Calls {
 
   /** Copies of the tools, each of whose calls is a step. */
   stepped<Tools extends ToolSet>(tools: Tools): Tools {
-    const entries = Object.entries(tools).map(([name, tool]) => [name, this.#stepped(tool)]);
+    const entries = Object.entries(tools).map(([name, tool]) => [name, this.#stepped(name, tool)]);
     return Object.fromEntries(entries);
   }
 
-  #stepped(tool: Tool): Tool {
+  /** A repair usually asks a model, which would make another call of it in each attempt. */
+  steppedRepair(repair: ToolCallRepairFunction<ToolSet>): ToolCallRepairFunction<ToolSet> {
+    return (options) => {
+      // The call has no number yet, since its response is still streaming.
+      const { toolCallId, toolName, input } = options.toolCall;
+      const hash = createHash("sha256")
+        .update(JSON.stringify([toolCallId, toolName, input]))
+        .digest("hex");
+      return this.turn.step(`${this.run}/repair-${hash.slice(0, 32)}`, () => repair(options));
+    };
+  }
+
+  #stepped(name: string, tool: Tool): Tool {
     const { execute } = tool;
     if (!execute) return tool;
     const stepped: typeof execute = async (input, options) => {
       const { toolCallId: id } = options;
       const outcome = await this.#settle(id, async () => {
+        if (this.#hasChanged(id, name, input)) return denial(CHANGED);
         let output: unknown;
         try {
           output = await lastOf(execute.call(tool, input, options));
@@ -102,11 +128,22 @@ export class Calls {
   async approval(call: CallPart): Promise<{ approved: boolean; reason?: string }> {
     const [{ steps, replies }, name] = [this.turn, this.#nameOf("approval", call.id)];
     if (steps.has(this.#nameOf("tool", call.id)) && !replies.has(name)) return { approved: true };
-    return verdictOf(await this.turn.wait(name, call, this.waiting));
+    await this.turn.step(this.#nameOf("asked", call.id), () => [call.name, call.arguments]);
+    if (!this.#hasChanged(call.id, call.name, call.arguments))
+      return verdictOf(await this.turn.wait(name, call, this.waiting));
+    await this.denied(call.id, CHANGED);
+    return { approved: false };
+  }
+
+  /** The SDK parses a call anew in each attempt, and a person's approval is only for the input that was shown. */
+  #hasChanged(id: string, name: string, input: unknown): boolean {
+    const asked = this.turn.steps.get(this.#nameOf("asked", id));
+    return asked !== undefined && !isDeepStrictEqual(asked, JSON.parse(JSON.stringify([name, input])));
   }
 
   /** Waits for the page to run a tool that has no `execute`. */
   async fromPage(call: CallPart, tool: Tool | undefined): Promise<Outcome> {
+    if (this.#hasChanged(call.id, call.name, call.arguments)) return this.denied(call.id, CHANGED);
     const prompt = { ...call, type: TOOL_REQUEST };
     const reply = this.turn.steps.has(this.#nameOf("tool", call.id))
       ? null

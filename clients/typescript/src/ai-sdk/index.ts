@@ -88,6 +88,9 @@ class Run {
   readonly #toolNames = new Map<string, string>();
   /** Whether the last text would run into that of the next response. */
   #isMidWord = false;
+  /** How many responses have begun, stored or new. */
+  #begun = 0;
+  #isPlayingBack: boolean;
 
   constructor(
     turn: Turn,
@@ -100,9 +103,23 @@ class Run {
     this.#showSources = showSources === true;
     this.#calls = new Calls(turn, name, approvalTimeout === undefined ? {} : { timeout: approvalTimeout });
     this.#responses = new Responses(turn, name, this.#calls);
+    this.#isPlayingBack = this.#responses.stored > 0;
   }
 
+  /**
+   * The first part replaces the last attempt's answer, so the stored responses' parts are given all at once.
+   * A stop or an error in between would otherwise take calls that have been made out of the conversation.
+   */
   async *answer(): AsyncGenerator<Part, void> {
+    const held: Part[] = [];
+    for await (const part of this.#rounds()) {
+      if (part) held.push(part);
+      if (!this.#isPlayingBack) yield* held.splice(0);
+    }
+    yield* held;
+  }
+
+  async *#rounds(): AsyncGenerator<Part | undefined, void> {
     let messages: ModelMessage[] | undefined = this.#options.messages ?? messagesOf(this.#turn);
     while (messages) {
       const round: Round = { messages, open: new Map(), approvals: new Map(), hasFailedToAsk: false };
@@ -121,11 +138,13 @@ class Run {
     }
   }
 
-  async *#stream(round: Round): AsyncGenerator<Part, void> {
+  /** Yields after each of the SDK's events, with its part if it has one. */
+  async *#stream(round: Round): AsyncGenerator<Part | undefined, void> {
     const [{ tools, prepareStep, stopWhen = isStepCount(DEFAULT_MAX_STEPS) }, calls] = [
       this.#options,
       this.#calls,
     ];
+    const repair = this.#options.repairToolCall ?? this.#options.experimental_repairToolCall;
     const ending = new AbortController();
     let unanswered = 0;
     const result = streamText({
@@ -133,6 +152,7 @@ class Run {
       messages: round.messages,
       tools: tools && calls.stepped(tools),
       stopWhen,
+      repairToolCall: repair && calls.steppedRepair(repair),
       abortSignal: AbortSignal.any([this.#turn.signal, ending.signal]),
       // The stream has the error too.
       onError() {},
@@ -152,10 +172,17 @@ class Run {
           throw event.error;
         }
         if (event.type === "abort") throw new Error(`the model's answer was aborted: ${event.reason}`);
-        if (event.type === "start-step") [isNewResponse, unanswered] = [true, unanswered - 1];
+        if (event.type === "start-step") {
+          [isNewResponse, unanswered] = [true, unanswered - 1];
+          this.#begun++;
+        }
         const part = await this.#partOf(event, round);
-        if (!part) continue;
-        if (part.type === "text") {
+        if (
+          this.#begun >= this.#responses.stored &&
+          (event.type === "finish-step" || part?.type === "tool_result")
+        )
+          this.#isPlayingBack = false;
+        if (part?.type === "text") {
           if (isNewResponse && this.#isMidWord) yield { type: "text", text: "\n\n", break: true };
           [isNewResponse, this.#isMidWord] = [false, /\S/.test(part.text!.slice(-1))];
         }
@@ -191,6 +218,7 @@ class Run {
         const { toolCallId: id, toolName: name, input, providerExecuted } = event;
         const call: CallPart = { type: "tool_call", id, name, arguments: input ?? null };
         if (providerExecuted) call.provider_executed = true;
+        else if (!this.#options.tools?.[name]?.execute) call.page_id = `${this.#turn.id}/${id}`;
         this.#toolNames.set(id, name);
         round.open.set(id, call);
         return call;

@@ -41,7 +41,7 @@ function otherOf({ type, text, ...fields }: Part, isStreaming: boolean): UIPart[
 function toolOf(turn: TurnState, call: CallPart, result: ResultPart | undefined, reply: unknown): ToolUIPart {
   const part = {
     type: `tool-${call.name}` as const,
-    toolCallId: call.id,
+    toolCallId: call.page_id ?? call.id,
     input: call.arguments,
     ...(call.provider_executed && { providerExecuted: true }),
   };

@@ -10,6 +10,8 @@ export interface CallPart extends Part {
   arguments: unknown;
   /** Whether the model's provider has run the tool. */
   provider_executed?: true;
+  /** A page's `toolCallId`, if it is to run the tool. Some models reuse `id`, so a late output would reach another turn. */
+  page_id?: string;
 }
 
 export interface ResultPart extends Part {

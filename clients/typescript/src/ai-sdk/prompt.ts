@@ -2,7 +2,7 @@
 
 import { createHash } from "node:crypto";
 
-import type { AssistantContent, FilePart, ModelMessage, TextPart, ToolResultPart } from "ai";
+import type { AssistantContent, FilePart, FileUIPart, ModelMessage, TextPart, ToolResultPart } from "ai";
 
 import type { Turn } from "../turns/attempt.js";
 import type { Part } from "../turns/browser.js";
@@ -23,11 +23,14 @@ export function messagesOf(turn: Pick<Turn, "history" | "content">): ModelMessag
 function questionOf(value: unknown): ModelMessage[] {
   const content = userMessageOf("", value).parts.flatMap((part): (TextPart | FilePart)[] => {
     if (part.type === "text") return part.text.trim() ? [textOf(part.text)] : [];
-    if (part.type !== "file") return [];
-    const { url, mediaType, filename } = part;
-    return [URL.canParse(url) ? { type: "file", data: new URL(url), mediaType, filename } : noteOf(part)];
+    return part.type === "file" ? [fileOf(part)] : [];
   });
   return [{ role: "user", content: content.length ? content : [textOf("[The message is empty.]")] }];
+}
+
+function fileOf(part: FileUIPart): FilePart | TextPart {
+  const { url, mediaType, filename } = part;
+  return URL.canParse(url) ? { type: "file", data: new URL(url), mediaType, filename } : noteOf(part);
 }
 
 /** Models refuse a call without a result, as a stop leaves, and know a provider's own tools only from that provider. */
@@ -42,13 +45,19 @@ function answerOf(turnId: string, parts: readonly Part[]): ModelMessage[] {
   for (const [index, part] of parts.entries()) {
     if (part.type === "tool_result" && results.length) endResponse();
     if (part.type === "text" && part.text?.trim()) said.push(textOf(part.text));
+    if (part.type === "file" && typeof part.url === "string" && typeof part.mediaType === "string")
+      said.push(fileOf({ type: "file", url: part.url, mediaType: part.mediaType }));
     if (!isCall(part) || part.provider_executed || !resultOf.has(part)) continue;
     // Some models reuse their ids, and others want 9 characters.
     const toolCallId = createHash("sha256").update(`${turnId}/${index}`).digest("hex").slice(0, 9);
-    const call = { toolCallId, toolName: part.name };
+    const output = outputOf(resultOf.get(part)!);
+    // A model may make up a tool, with a name that its provider then refuses.
+    const toolName =
+      output.type === "error-text" ? part.name.replace(/[^\w-]|^$/g, "_").slice(0, 64) : part.name;
+    const call = { toolCallId, toolName };
     // A call whose arguments were no JSON has them as text, which models refuse.
     said.push({ type: "tool-call", ...call, input: isObject(part.arguments) ? part.arguments : {} });
-    results.push({ type: "tool-result", ...call, output: outputOf(resultOf.get(part)!) });
+    results.push({ type: "tool-result", ...call, output });
   }
   endResponse();
   return messages;

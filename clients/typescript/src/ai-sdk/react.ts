@@ -21,9 +21,9 @@ export interface RunnelChatOptions<Message extends UIMessage = UIMessage>
 export class RunnelChat<Message extends UIMessage = UIMessage> extends Chat<Message> {
   readonly #transport: Transport;
   readonly #options: RunnelChatOptions<Message>;
-  /** The outputs of this page's tools, by `keyOf`. A turn asks for one at a time, and they may be given earlier. */
+  /** The outputs of this page's tools, by their calls' ids. A turn asks for one at a time, and they may be given earlier. */
   readonly #outputs = new Map<string, object>();
-  /** The calls that `onToolCall` has been given, by `keyOf`. */
+  /** The ids of the calls that `onToolCall` has been given. */
   readonly #announced = new Set<string>();
 
   /** @param url The conversation's address, such as `/api/chat/42`. */
@@ -55,13 +55,14 @@ export class RunnelChat<Message extends UIMessage = UIMessage> extends Chat<Mess
     };
     this.addToolApprovalResponse = async ({ id, approved, reason }) => {
       const turn = this.#transport.conversation.turns.find((it) => approvalIdOf(it) === id);
-      if (turn) await this.#reply(turn, { approved, reason });
+      if (turn)
+        await this.#transport.conversation
+          .reply(turn, { approved, reason })
+          .catch((error) => this.#fail(error));
       else this.#fail(new HttpError(409, "the call is not waiting for approval"));
     };
     this.addToolOutput = this.addToolResult = async ({ toolCallId, state, output, errorText }) => {
-      const turn = this.#transport.conversation.current;
-      if (turn)
-        this.#outputs.set(keyOf(turn, toolCallId), state === "output-error" ? { errorText } : { output });
+      this.#outputs.set(toolCallId, state === "output-error" ? { errorText } : { output });
       this.#show();
     };
   }
@@ -77,7 +78,10 @@ export class RunnelChat<Message extends UIMessage = UIMessage> extends Chat<Mess
       this.#transport.close();
       this.clearError();
     }
-    void this.#transport.conversation;
+    if (this.#transport.isOpen) return;
+    // The option `storage` keeps a refused message through a reload, and it must not pass for a sent one.
+    const refused = this.#transport.conversation.pending.find(({ status }) => status === "failed");
+    if (refused) this.setStatus({ status: "error", error: new Error(refused.error) });
   }
 
   /** The only writer of the messages, apart from the SDK's own change as it sends one. */
@@ -102,30 +106,29 @@ export class RunnelChat<Message extends UIMessage = UIMessage> extends Chat<Mess
     const turn = this.#transport.conversation.current;
     const request = turn?.wait?.prompt;
     if (!turn || !isObject(request) || request.type !== TOOL_REQUEST) return;
-    const key = keyOf(turn, request.id);
+    const key = request.page_id as string;
     const [output, isNew] = [this.#outputs.get(key), !this.#announced.has(key)];
     this.#outputs.delete(key);
     this.#announced.add(key);
-    if (output) return void this.#reply(turn, output);
+    if (output) return void this.#sendOutput(turn, output);
     if (!isNew || this.#transport.conversation.pendingReply(turn) !== undefined) return;
-    const toolCall = { toolCallId: request.id, toolName: request.name, input: request.arguments };
+    const toolCall = { toolCallId: key, toolName: request.name, input: request.arguments };
     Promise.resolve()
       .then(() => this.#options.onToolCall?.({ toolCall } as never))
       .catch((error) => this.#fail(error));
   }
 
-  async #reply(turn: TurnState, value: object): Promise<void> {
-    await this.#transport.conversation.reply(turn, value).catch((error) => this.#fail(error));
+  /** Every open tab runs the tool, so it is no error that another's output has come first. */
+  async #sendOutput(turn: TurnState, output: object): Promise<void> {
+    await this.#transport.conversation.reply(turn, output).catch((error) => {
+      if (!(error instanceof HttpError && error.status === 409)) this.#fail(error);
+    });
   }
 
   #fail(error: unknown): void {
     this.setStatus({ status: "error", error: error as Error });
     this.#options.onError?.(error as Error);
   }
-}
-
-function keyOf({ cursor }: TurnState, toolCallId: unknown): string {
-  return `${cursor} ${toolCallId}`;
 }
 
 /**

@@ -15,12 +15,20 @@ const UNSTORED = ["stream-start", "raw", "ping", "tool-input-start", "tool-input
 /** The responses of one run, which are numbered in their order. */
 export class Responses {
   #count = 0;
+  /** How many responses earlier attempts have stored. */
+  readonly stored: number = 0;
 
   constructor(
     private readonly turn: Turn,
     private readonly run: string,
     private readonly calls: Calls,
-  ) {}
+  ) {
+    while (turn.steps.has(this.#nameOf(this.stored + 1))) this.stored++;
+  }
+
+  #nameOf(number: number): string {
+    return `${this.run}/model-${number}`;
+  }
 
   stepped(model: LanguageModel): LanguageModel {
     const provider = globalThis.AI_SDK_DEFAULT_PROVIDER ?? gateway;
@@ -47,7 +55,7 @@ export class Responses {
         resolve({ ...response, stream });
         return this.#record(response.stream, (chunk) => reader?.enqueue(chunk));
       };
-      this.turn.step(`${this.run}/model-${this.#count + 1}`, record).then(
+      this.turn.step(this.#nameOf(this.#count + 1), record).then(
         (chunks) => {
           this.#count++;
           for (const chunk of chunks) {
