@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import asyncio
 from collections.abc import AsyncIterator
 from functools import partial
 from typing import Any
@@ -10,7 +11,7 @@ import pydantic_ai
 import pytest
 from ag_ui_langgraph import LangGraphAgent
 from agents import Agent, function_tool
-from conftest import answering, latest
+from conftest import PATIENCE, answering, latest
 from langchain_core.messages import AIMessage
 from langgraph.checkpoint.memory import InMemorySaver
 from langgraph.graph import START, MessagesState, StateGraph
@@ -62,6 +63,42 @@ async def test_an_ag_ui_agent_is_run_again(make: Any, turns: Turns, model: Stand
     async with answering(turns, make()):
         await turns.send("c", "Hello")
         await latest(turns, status="completed", text="Done.", attempt=2)
+
+
+async def refunds_at_a_429(turns: Turns, model: StandIn, needs_approval: bool) -> tuple[int, str]:
+    """How often a tool runs if the model's next response is limited, and how the turn ends."""
+    runs = []
+    agent = pydantic_ai.Agent("openai-chat:stand-in", output_type=[str, pydantic_ai.DeferredToolRequests])
+
+    @agent.tool_plain(requires_approval=needs_approval)
+    def refund() -> str:
+        runs.append("refund")
+        return "done"
+
+    asked: list[Any] = [[call("1", "refund")]]
+    model.script = [*asked, *LASTING, *([] if needs_approval else asked), ["Done."]]
+    handler = partial(ag_ui.run, lambda input: AGUIAdapter(agent, input).run_stream(), name="shop")
+    async with agent, answering(turns, handler):
+        id = await turns.send("c", "Hello")
+        if needs_approval:
+            await latest(turns, status="waiting")
+            await turns.reply("c", id, {"approved": True})
+        async with asyncio.timeout(PATIENCE):
+            while not (turn := (await turns.read("c"))[0])["ended_at"]:
+                await asyncio.sleep(0.02)
+    return len(runs), turn["status"]
+
+
+@pytest.mark.parametrize("needs_approval", [True, False])
+async def test_no_429_repeats_an_ag_ui_agent_s_tool(
+    needs_approval: bool, turns: Turns, model: StandIn
+) -> None:
+    assert (await refunds_at_a_429(turns, model, needs_approval))[0] == 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see docs/known-issues.md")
+async def test_an_ag_ui_agent_goes_on_after_a_tool_and_a_429(turns: Turns, model: StandIn) -> None:
+    assert await refunds_at_a_429(turns, model, True) == (1, "completed")
 
 
 async def test_an_openai_agent_waits_as_it_is_told_and_repeats_no_tool(turns: Turns, model: StandIn) -> None:

@@ -150,7 +150,8 @@ class _Thread:
             except Exception as error:
                 for part in reader.end():
                     yield part
-                postpone_if_limited(error, turn.attempt)
+                if not reader.may_have_run_tools:
+                    postpone_if_limited(error, turn.attempt)
                 if self.resume or any(it["type"] != "ag_ui" for it in reader.parts) or not self._drop_media():
                     raise
                 has_given_failed_parts = bool(reader.parts)

@@ -62,12 +62,20 @@ class Reader:
         # For each subagent, the type of its latest chunks and their ids. Another kind of event ends them.
         self._chunks: dict[str | None, tuple[str, list[str]]] = {}
         self._has_legacy_interrupt = False
+        self._has_begun = False
         # The calls that had no result when the agent began its latest step, which may be running them.
         self._running: set[str] = set()
         # The messages that have begun during those calls, and are not streamed.
         self._withheld: set[tuple[str, str]] = set()
 
+    @property
+    def may_have_run_tools(self) -> bool:
+        """A postponed run starts again, so each 429 would repeat them. A resume begins with approved ones."""
+        has_calls = self._calls or any(it["type"] in ("tool_call", "tool_result") for it in self.parts)
+        return bool(has_calls or (self._has_begun and self._request["resume"]))
+
     def take(self, event: BaseEvent) -> list[Part]:
+        self._has_begun = True
         self._given += (parts := [*self._end_chunks(event), *self._parts_of(event)])
         return parts
 
@@ -117,7 +125,8 @@ class Reader:
                 self._finish(_as_json(event).get("outcome") or {})
             case "RUN_ERROR":
                 self._add_usage(event)
-                postpone_if_reported(event.code, event.message, self._turn.attempt)
+                if not self.may_have_run_tools:
+                    postpone_if_reported(event.code, event.message, self._turn.attempt)
                 # Frameworks put their exceptions' text here, which readers are not to see.
                 raise RuntimeError(f"the agent has failed: {event.message}")
             case _ if kind in FIELDS:
