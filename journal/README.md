@@ -396,3 +396,4 @@ When you add an entry, add one line for it to the list where it belongs.
 - [4139](4139-packing-yields.md) Nothing is packed by or for a node whose input waits, or on a link where it saves little.
 - [4240](4240-a-graph-s-checkpoints-are-steps.md) A LangGraph graph's checkpoints are steps. A turn stores its changes of `messages`, and the other keys whole.
 - [4250](4250-a-replay-must-not-change-what-was-approved.md) A replay must not change what was approved, nor repeat or lose what was done.
+- [4221](4221-reads-since-a-time-beside-streams.md) A message's doubt covers a nearly hidden leap and unheard slow links, and a cut is no round trip.

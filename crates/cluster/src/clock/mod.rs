@@ -374,9 +374,10 @@ impl Clock {
         if lag > near { lag + near } else { 0 }
     }
 
-    /// By how many milliseconds the log's `time` is behind this node's wall clock, if that has leapt ahead.
+    /// By how many milliseconds the log's `time` is behind this node's wall clock, if that is ahead of the bounds.
+    /// Wide bounds may hide so much of a leap that the rest counts as none.
     fn own_lag(&self, time: LogTime, now: Instant) -> u64 {
-        match u64::try_from(self.leap_millis()) {
+        match u64::try_from(self.bounds.map_or(0, |bounds| self.wall_error(bounds))) {
             Ok(ahead @ 1..) => (self.latest(now) + ahead).saturating_sub(time),
             _ => 0,
         }

@@ -17,7 +17,7 @@ use runnel_model::time::Instant;
 use runnel_proto::NodeId;
 
 use super::ROLL_CALL;
-use super::reading::NEAR;
+use super::reading::{NEAR, drift};
 
 /// A clock counts as heard for this long. That covers two hops of slow heartbeats over slow links.
 pub(super) const HEARD_FOR: Duration = Duration::from_secs(5);
@@ -35,8 +35,10 @@ struct Wall {
     changed_at: Instant,
     /// The word that said so is from this moment or later.
     changed_since: Instant,
-    /// The round trip of its node's last heartbeat.
+    /// The round trip of its node's last heartbeat, as far as that node's bounds can have widened to it.
     round_trip: Duration,
+    /// When that heartbeat came.
+    told_at: Option<Instant>,
     /// Whether its node's last heartbeat asked for this node's table.
     asks: bool,
 }
@@ -62,6 +64,7 @@ pub struct Walls {
     /// Since when that majority may have been ahead, going by the age of the words that told of it.
     pub(super) ahead_since: Instant,
     /// The longest round trip to a node whose clock is heard, in milliseconds. That node's bounds can hide a leap so wide.
+    /// While no majority is heard, all nodes count, since any may be the next to say that its clock is within its bounds.
     pub(super) blur: u64,
     /// What `ahead` last was, when it was not 0.
     pub(super) last_ahead: u64,
@@ -102,7 +105,9 @@ impl Walls {
     /// Takes what a peer has told at some moment between `since` and `now`. One that tells nothing has a right clock.
     pub fn hear(&mut self, from: NodeId, errors: &[WallError], asks: bool, since: Instant, now: Instant) {
         let teller = self.all.entry(from).or_default();
-        (teller.asks, teller.round_trip) = (asks, now.since(since));
+        // The first heartbeats after a cut answer ones from before it, though the link is no slower.
+        let widest = teller.told_at.map_or(Duration::MAX, |at| teller.round_trip + 2 * drift(now.since(at)));
+        (teller.asks, teller.round_trip, teller.told_at) = (asks, now.since(since).min(widest), Some(now));
         if errors.is_empty() {
             self.update(from, 0, 0, Some(since), now);
         }
@@ -185,7 +190,8 @@ impl Walls {
         (self.heard, self.is_fresh) = (errors.len(), fresh >= most);
         self.are_within = errors.iter().filter(|&&it| it == 0).count() >= most;
         self.is_undecided = !self.are_within && self.heard < members;
-        self.blur = heard().map(|it| it.round_trip.as_millis() as u64).max().unwrap_or(0);
+        let may_refute = all.values().filter(|it| self.heard < most || it.is_heard(deaf_from, now));
+        self.blur = may_refute.map(|it| it.round_trip.as_millis() as u64).max().unwrap_or(0);
         if self.ahead != 0 {
             self.last_ahead = self.ahead;
             let mut moments = Vec::from_iter(heard().filter(|it| it.millis > 0).map(|it| it.changed_since));

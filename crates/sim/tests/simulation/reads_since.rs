@@ -75,6 +75,31 @@ impl Story {
         }
     }
 
+    /// Sends without waiting for answers, so that the later messages are rows, and several share an entry.
+    fn stream(&mut self) {
+        let mut sends = Vec::new();
+        for _ in 0..6 {
+            sends.push((self.true_time(), self.world.send(self.client, &chat(), 10)));
+            self.wait(&[0, 0, 20, 200]);
+        }
+        for (began, send) in sends {
+            if let Ok(Reply::Sent(position)) = self.world.outcome(send) {
+                self.tell(format!("sent {position}"));
+                self.sent.push(Sent { position, began, ended: self.true_time() });
+            }
+        }
+    }
+
+    fn set_clocks_one_by_one(&mut self) {
+        let step = self.chance.pick(&[700, 1_000, 1_500, 2_500, 3_924, 300_000]);
+        self.leap += step;
+        for node in self.shuffled_nodes() {
+            self.wait(&[0, 0, 300, 700, 2_000]);
+            self.tell(format!("{node} is set by {step}"));
+            self.world.step_clock(node, self.leap as i64);
+        }
+    }
+
     fn disturb(&mut self) {
         let mut nodes = self.shuffled_nodes();
         nodes.truncate(self.chance.pick(&[1, 1, 2]));
@@ -137,12 +162,7 @@ fn set_all_clocks(seed: u64) {
     let mut story = Story::new(seed);
     story.change_links();
     story.wait(&[0, 2_700, 15_000]);
-    story.leap = story.chance.pick(&[700, 1_000, 1_500, 2_500, 3_924, 300_000]);
-    for node in story.shuffled_nodes() {
-        story.wait(&[0, 0, 300, 700, 2_000]);
-        story.tell(format!("{node} is set by {}", story.leap));
-        story.world.step_clock(node, story.leap as i64);
-    }
+    story.set_clocks_one_by_one();
     story.go_on();
     if seed.is_multiple_of(8) {
         story.world.run_for(seconds(620));
@@ -168,6 +188,39 @@ fn a_read_since_a_time_leaves_nothing_out_after_all_clocks_were_set_by_about_a_r
     [24, 540].into_iter().for_each(set_all_clocks);
 }
 
+/// A channel streams before and after the clocks are set, which happens so many `times`.
+fn set_all_clocks_beside_a_stream(seed: u64, times: u32) {
+    let mut story = Story::new(seed);
+    story.change_links();
+    for _ in 0..times {
+        story.wait(&[0, 2_700, 15_000]);
+        story.stream();
+        story.set_clocks_one_by_one();
+        for _ in 0..2 {
+            story.wait(&[0, 0, 250, 1_100]);
+            story.stream();
+            story.disturb();
+        }
+    }
+    story.world.run_for(seconds(if seed.is_multiple_of(8) { 630 } else { 10 }));
+    story.assert_nothing_is_left_out();
+}
+
+#[test]
+fn a_stream_is_found_although_wide_bounds_hide_most_of_its_leader_s_leap() {
+    set_all_clocks_beside_a_stream(4, 1);
+}
+
+#[test]
+fn a_stream_is_found_although_its_leader_heard_no_other_clock_and_has_gone() {
+    set_all_clocks_beside_a_stream(78, 1);
+}
+
+#[test]
+fn a_read_since_a_time_leaves_out_nothing_of_a_stream_after_all_clocks_were_set_twice() {
+    (0..16).for_each(|seed| set_all_clocks_beside_a_stream(seed, 2));
+}
+
 /// A known issue. Two of five nodes have round trips of 1.8 s, and three have rebooted since all clocks were set.
 #[test]
 #[should_panic(expected = "no read succeeds")]
@@ -175,18 +228,31 @@ fn reads_succeed_over_very_slow_links_after_all_clocks_were_set() {
     set_all_clocks(824);
 }
 
+fn set_one_clock(seed: u64) {
+    let mut story = Story::new(seed);
+    story.change_links();
+    story.wait(&[0, 2_700, 15_000]);
+    let (node, step) = (story.chance.pick(&[A, B, C]), story.chance.pick(&[1_000, 3_924, -3_924, HOUR_MS]));
+    story.tell(format!("{node} is set by {step}"));
+    story.world.step_clock(node, step);
+    story.go_on();
+    story.assert_nothing_is_left_out();
+    story.assert_no_read_begins_early();
+}
+
 #[test]
 fn a_read_since_a_time_is_right_to_a_round_trip_beside_one_wrong_clock() {
-    for seed in (0..24).chain([44, 63, 80, 96]) {
-        let mut story = Story::new(seed);
-        story.change_links();
-        story.wait(&[0, 2_700, 15_000]);
-        let (node, step) =
-            (story.chance.pick(&[A, B, C]), story.chance.pick(&[1_000, 3_924, -3_924, HOUR_MS]));
-        story.tell(format!("{node} is set by {step}"));
-        story.world.step_clock(node, step);
-        story.go_on();
-        story.assert_nothing_is_left_out();
-        story.assert_no_read_begins_early();
-    }
+    (0..24).chain([44, 63, 80, 96]).for_each(set_one_clock);
+}
+
+#[test]
+fn a_cut_does_not_pass_for_a_slow_link_beside_one_wrong_clock() {
+    set_one_clock(89);
+}
+
+/// A known issue. The leader's clock is set by a second, and all nodes are cut off for 20 s before the roll call has ended.
+#[test]
+#[should_panic(expected = "is too old for the read")]
+fn a_false_leap_is_refuted_after_a_long_cut() {
+    set_one_clock(444);
 }
