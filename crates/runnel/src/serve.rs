@@ -107,8 +107,6 @@ pub struct Settings {
     #[arg(long, env = "RUNNEL_SHUFFLE_WORKERS", hide = true)]
     #[serde(skip)]
     pub shuffle_workers: bool,
-    // This lets one build test an upgrade. It is off because no real release opens the folder once such an upgrade has been
-    // finalized (journal 3380). Turn it on only in a test.
     // This gains HTTP for browsers, probes and Prometheus. The gain was not measured, and an idle reader
     // costs 5.5 KiB (journal 156). It is off because it opens a second port to attack (journals 127 and 160).
     // Turn it on if browsers read from the nodes, or if you monitor them.
