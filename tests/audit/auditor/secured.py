@@ -38,6 +38,11 @@ def secrets_in(text, keys):
     return found + re.findall(rb"eyJ[\w-]{10,}\.[\w-]{10,}|PRIVATE KEY", text)[:3]
 
 
+def has_its_fields(line: dict[str, object]) -> bool:
+    """A node's file has its own log, from standard error, and its audit log, from standard output."""
+    return ({"time", "node"} if line.get("log") == "audit" else {"timestamp", "level"}) <= set(line)
+
+
 class Secured(Cluster):
     def __init__(self, options, folder, record, random):
         super().__init__(options, folder, record, random)
@@ -263,7 +268,7 @@ class Secured(Cluster):
             text = node.log.read_bytes()
             self.record.write("log", node=node.host, size=len(text), found=secrets_in(text, self.secrets))
             lines = text.splitlines()[:-1]
-            odd = [line for line in lines if not (line[:1] == b"{" and {"timestamp", "level"} <= set(json.loads(line)))]
+            odd = [line for line in lines if not (line[:1] == b"{" and has_its_fields(json.loads(line)))]
             self.record.expect("logs", "each line of a log is an object", [], odd[:3])
         logged = any(re.search(rb"(?m)^(?=.*console)(?=.*operator)", node.log.read_bytes()) for node in self.nodes)
         self.record.expect("logs", "the console's suspensions are logged with channel and subject", True, logged)
