@@ -5,6 +5,7 @@ from __future__ import annotations
 import asyncio
 import math
 import re
+import time
 from collections.abc import Awaitable
 from datetime import datetime, timedelta, timezone
 from pathlib import Path
@@ -236,3 +237,16 @@ async def test_a_read_since_a_time_has_the_messages_of_that_millisecond(client: 
     for microseconds, count in [(0, 1), (1, 1), (999, 1), (1000, 0)]:
         page = await client.read(channel, stamp + timedelta(microseconds=microseconds))
         assert len(page.messages) == count
+
+
+async def test_a_replay_outlasts_a_loop_that_is_busy_for_longer_than_the_timeout(
+    cluster: Cluster, client: Client, topic: str
+) -> None:
+    await client.append(topic, [str(number) for number in range(3_500)])
+    async with Client(cluster.servers, timeout=5) as hasty:
+        seen = []
+        async for message in hasty.replay(topic):
+            if len(seen) == 1_500:
+                time.sleep(5.5)
+            seen.append(int(message.text))
+    assert seen == list(range(3_500))

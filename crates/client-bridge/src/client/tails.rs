@@ -40,6 +40,8 @@ impl Client {
         match self.tails.get_mut(&id) {
             Some(Some(replay)) => {
                 replay.is_paused = false;
+                // The call for the page ahead may have run out of time.
+                self.machine.continue_tail(self.now, id);
                 self.report_tail(id, events);
             }
             Some(None) => drop(self.machine.continue_tail(self.now, id)),

@@ -12,6 +12,7 @@
 //!
 //! A replay is a tail that ends at the channel's end. Its first call is a read. The others are plain follows that go on, which
 //! need no round of the log as a read does. Its driver makes the next call as it takes a page, and so asks one page ahead.
+//! The application may be too busy for that call to be sent or heard in time, so it is made again when its page is wanted.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -69,6 +70,8 @@ enum Course {
 pub(super) struct Tail {
     channel: Channel,
     course: Course,
+    /// Whether a replay's next or present call is its first for the page ahead.
+    is_ahead: bool,
     /// What its next call asks for.
     next: Follow,
     timeout: Duration,
@@ -94,6 +97,7 @@ impl Tail {
         let end = page.end.unwrap_or_default();
         (self.course, page.form) = (Course::ReplayTo(end), None);
         self.next.go_on_from(&page);
+        self.is_ahead = true;
         let is_last = page.next_after() >= end;
         self.pages.push_back(page);
         is_last
@@ -144,7 +148,7 @@ impl Machine {
         self.open(now, timeout, channel, Course::UntilClosed, Follow { window, ..first })
     }
 
-    /// Begins a tail that reads from `start` until it has reached the channel's end. Each page may take the `timeout`, and
+    /// Begins a tail that reads from `start` until it has reached the channel's end. Each page may take the `timeout` twice, and
     /// the first has at most `limit` messages. The pages have no form.
     pub fn open_replay(
         &mut self,
@@ -169,6 +173,7 @@ impl Machine {
         let tail = Tail {
             channel,
             course,
+            is_ahead: false,
             next,
             timeout,
             state: State::Idle,
@@ -265,9 +270,10 @@ impl Machine {
                 state
             }
             Ending::Done(Err(failure))
-                if tail.pushed_at.is_some()
+                if (tail.pushed_at.is_some() || tail.is_ahead)
                     && matches!(failure.code(), Code::Unavailable | Code::Deadline) =>
             {
+                tail.is_ahead = false;
                 State::Idle
             }
             Ending::Done(Err(failure)) => State::Failed(failure),

@@ -158,3 +158,21 @@ fn a_replay_goes_on_from_its_read_until_the_latest_end_that_it_has_been_told_of(
     }
     assert_eq!([take(&mut stage, replay), take(&mut stage, replay)], ["3 to 3", "Finished"]);
 }
+
+#[test]
+fn a_replay_asks_once_more_for_a_page_ahead_that_has_not_come_in_time() {
+    let mut stage = Stage::new(config());
+    let (timeout, start) = (Duration::from_millis(DEADLINE_MS), runnel_client_core::Start::Oldest);
+    let replay = stage.machine.open_replay(stage.now, timeout, "chat".into(), start, 0);
+    stage.settle();
+    stage.opened(1, 1, SESSION);
+    let messages = vec![Message { position: Some(at(1)), ..Message::default() }];
+    let first = runnel_proto::wire::Page { messages, end: Some(at(3)), generation: 0 };
+    stage.answer(1, 1, answer::Kind::Page(first));
+    assert_eq!(take(&mut stage, replay), "1 to 1");
+    for _ in 0..2 {
+        assert!(stage.machine.continue_tail(stage.now, replay));
+        stage.wait(DEADLINE_MS + 1);
+    }
+    assert!(matches!(stage.machine.take_from_tail(replay), TailEvent::Failed(_)));
+}
