@@ -3,8 +3,10 @@
 use std::io::Read;
 use std::process::{Command, Stdio};
 
+use runnel_auth::{Action, Quota};
 use rustix::process::{Pid, Signal, kill_process};
 
+use crate::harness::guarded::{Guarded, LONG, on_prefix, sign};
 use crate::harness::program::{Ended, Running, run, runnel};
 use crate::harness::*;
 
@@ -95,4 +97,25 @@ async fn consume_commits_no_more_than_a_stuck_or_closed_pipe_has_taken() {
         }
         assert!((1..=taken.lines().count() as u64).contains(&committed(name).await), "{name}");
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn lines_wait_for_a_quota_that_passes_within_the_deadline() {
+    let (guarded, grants) = (Guarded::start(1, &[]), [on_prefix(Action::Send, "default", "")]);
+    let send = async |name: &str, quota, input: String| {
+        let token = sign(&guarded.signer.clone().with_quota(quota), name, LONG, &grants);
+        let mut command =
+            command(&guarded.cluster, &format!("send {name} --lines --deadline 60s --token {token}"));
+        command.env("RUNNEL_TLS_CA", guarded.cluster.certificates().join("ca.pem"));
+        Running::start_with_input(&mut command, input.into()).end().await
+    };
+    let printed =
+        send("paced", Quota { messages_per_second: 1_000, ..Quota::default() }, lines(3_000)).await.ok();
+    assert_eq!(printed.lines().count(), 3_000);
+    let stored = read_all(&guarded.cluster.client().await, "paced").await;
+    assert!(stored.iter().map(|message| &message.body[..]).eq(lines(3_000).lines().map(str::as_bytes)));
+
+    let long_lines = format!("{:60000}\n", 1).repeat(3);
+    let ended = send("starved", Quota { bytes_per_second: 10, ..Quota::default() }, long_lines).await;
+    ended.failed(1, "stored up to line 1, and the rest was refused");
 }
