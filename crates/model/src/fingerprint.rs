@@ -4,7 +4,7 @@
 //! calls from the same point. The shard therefore stores a hash of each call beside its outcome, and gives that
 //! outcome only to a call with the same hash.
 
-use runnel_proto::frame::PlainSend;
+use runnel_proto::frame::{PlainAppend, PlainSend};
 use runnel_proto::wire::{Call, Header, call};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
@@ -30,8 +30,13 @@ impl Fingerprint {
         let hash = match &call.kind {
             Some(call::Kind::Send(send)) => hash_send(fields, &send.headers, &send.body),
             Some(kind) => {
-                fields.reserve(kind.encoded_len());
-                kind.encode(fields);
+                match PlainAppend::of(kind) {
+                    Some(append) => append.encode(fields),
+                    None => {
+                        fields.reserve(kind.encoded_len());
+                        kind.encode(fields);
+                    }
+                }
                 xxh3_64(fields)
             }
             None => xxh3_64(fields),

@@ -9,6 +9,7 @@ use bytes::{Buf, BufMut, Bytes, BytesMut};
 use prost::Message;
 use prost::encoding::encode_varint;
 
+pub use crate::frequent_appends::PlainAppend;
 pub use crate::frequent_calls::{PlainCall, PlainSend};
 pub use crate::frequent_events::PlainDelivery;
 pub use crate::frequent_in_clients::PlainEvent;
@@ -92,7 +93,7 @@ impl Writer {
 
     /// Adds the `Request` that has this call, which spares cloning the call into one.
     pub fn push_call(&mut self, call: &Call) {
-        if self.push_plain_send(call) {
+        if self.push_plain_send(call) || self.push_plain_append(call) {
             return;
         }
         let length = call.encoded_len();

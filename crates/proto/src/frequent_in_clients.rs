@@ -7,7 +7,7 @@ use crate::frequent_events::{begin_item, begin_nested, nested_len, number_len, p
 use crate::wire::{Call, Send, call};
 use crate::{Position, ShardId, Token, varint};
 
-const SALT_KEY: u64 = 40 << 3 | 5;
+pub(crate) const SALT_KEY: u64 = 40 << 3 | 5;
 const PREVIOUS_KEY: u64 = 50 << 3;
 
 /// An `Event` that borrows its frame.
@@ -118,12 +118,12 @@ impl Writer {
 }
 
 #[inline(always)]
-fn bytes_len(bytes: &[u8]) -> usize {
+pub(crate) fn bytes_len(bytes: &[u8]) -> usize {
     if bytes.is_empty() { 0 } else { nested_len(bytes.len()) }
 }
 
 #[inline(always)]
-fn put_bytes(out: &mut Vec<u8>, field: u8, bytes: &[u8]) {
+pub(crate) fn put_bytes(out: &mut Vec<u8>, field: u8, bytes: &[u8]) {
     if !bytes.is_empty() {
         begin_nested(out, field, bytes.len());
         out.extend_from_slice(bytes);
@@ -131,7 +131,7 @@ fn put_bytes(out: &mut Vec<u8>, field: u8, bytes: &[u8]) {
 }
 
 #[cfg(test)]
-mod tests {
+pub(crate) mod tests {
     use bytes::Bytes;
     use proptest::prelude::*;
     use prost::Message as _;
@@ -140,11 +140,11 @@ mod tests {
     use crate::wire::{Answer, Delivery, Event, Message, Request, answer, event, request};
 
     /// Numbers of every encoded length, and 0.
-    fn number() -> impl Strategy<Value = u64> {
+    pub fn number() -> impl Strategy<Value = u64> {
         (any::<u64>(), 0..80_u32).prop_map(|(number, shift)| number.unbounded_shr(shift))
     }
 
-    fn text() -> impl Strategy<Value = Bytes> {
+    pub fn text() -> impl Strategy<Value = Bytes> {
         prop_oneof![Just(Vec::new()), prop::collection::vec(any::<u8>(), 0..200)].prop_map(Bytes::from)
     }
 

@@ -9,6 +9,7 @@ pub mod erasure;
 mod error;
 mod followed;
 pub mod frame;
+mod frequent_appends;
 mod frequent_calls;
 mod frequent_events;
 mod frequent_in_clients;

@@ -23,7 +23,20 @@ impl Position {
 /// Sixteen digits hold every number below 2^53.
 impl fmt::Display for Position {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{:016}-{:016}", self.life, self.seq)
+        // A formatter pads with one call for each zero, and HTTP writes a position for every message.
+        let mut text = *b"0000000000000000-0000000000000000";
+        for (mut number, digits) in [(self.life, 0..16), (self.seq, 17..33)] {
+            for digit in text[digits].iter_mut().rev() {
+                if number == 0 {
+                    break;
+                }
+                (*digit, number) = (b'0' + (number % 10) as u8, number / 10);
+            }
+            if number != 0 {
+                return write!(f, "{:016}-{:016}", self.life, self.seq);
+            }
+        }
+        f.write_str(str::from_utf8(&text).expect("digits are ASCII"))
     }
 }
 
