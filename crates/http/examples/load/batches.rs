@@ -75,7 +75,9 @@ impl Batches {
                 lines.push((id, seq + 1));
             }
             loop {
+                let began = load.now();
                 let answer = load.request_at("POST /v1/batch", writer, &text).await.expect("no node answers");
+                load.requests.lock().unwrap().add(load.now() - began, &answer.server_timing);
                 let Answer { failed, outcomes } = serde_json::from_slice(&answer.body).unwrap();
                 if failed > 0 {
                     let failure = String::from_utf8_lossy(&answer.body);

@@ -5,6 +5,7 @@
 //! With `WRITERS` in the environment they go in [batches], and with `PRODUCERS=0` those name no producers.
 
 mod batches;
+mod times;
 
 use std::collections::HashSet;
 use std::io::{Error, Result};
@@ -17,6 +18,7 @@ use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 
 use batches::Batches;
+use times::{Requests, Totals};
 
 const BODY: usize = 256;
 const IN_FLIGHT: usize = 4096;
@@ -37,6 +39,7 @@ struct Load {
     delivered: Vec<AtomicU64>,
     retries: AtomicU64,
     last_error: Mutex<String>,
+    requests: Mutex<Requests>,
 }
 
 #[derive(Default)]
@@ -44,6 +47,7 @@ struct Answer {
     status: u16,
     location: String,
     next_offset: String,
+    server_timing: String,
     up_to_date: bool,
     chunked: bool,
     length: usize,
@@ -74,6 +78,7 @@ async fn read_head(connection: &mut Connection) -> Result<Answer> {
             "transfer-encoding" => answer.chunked = true,
             "location" => answer.location = value.into(),
             "stream-next-offset" => answer.next_offset = value.into(),
+            "server-timing" => answer.server_timing = value.into(),
             "stream-up-to-date" => answer.up_to_date = true,
             _ => {}
         }
@@ -263,6 +268,7 @@ async fn main() {
         delivered: zeros(),
         retries: AtomicU64::new(0),
         last_error: Mutex::default(),
+        requests: Mutex::default(),
     });
 
     for batch in (0..streams).collect::<Vec<_>>().chunks(500) {
@@ -296,6 +302,7 @@ async fn main() {
     let mut first = 0;
     for rate in rates {
         let range = first..first + rate * seconds;
+        let totals_before = Totals::read(&pids).await;
         let start = load.now();
         let due = move |id: usize| start + (id - first) as u64 * 1_000_000_000 / rate as u64;
         let before = (cpu_seconds(pids.lines()), cpu_seconds(["self"].into_iter()));
@@ -334,6 +341,7 @@ async fn main() {
         let (servers, own) =
             (cpu_seconds(pids.lines()) - before.0, cpu_seconds(["self"].into_iter()) - before.1);
         let in_time = range.clone().filter(|&id| load.acked[id].load(Relaxed) != 0).count() as f64;
+        let totals = Totals::read(&pids).await;
         for _ in 0..400 {
             if Arc::strong_count(&pending) > 1 {
                 tokio::time::sleep(Duration::from_millis(100)).await;
@@ -362,6 +370,13 @@ async fn main() {
             summary(lags),
             std::mem::take(&mut *load.last_error.lock().unwrap()),
         );
+        let each_second = range.clone().step_by(rate).map(|first| {
+            let mut waits = Vec::from_iter((first..first + rate).map(|id| wait(&load.acked, id)));
+            *waits.select_nth_unstable(rate * 99 / 100).1 / 1_000_000
+        });
+        println!("  each second's p99: {:?}", Vec::from_iter(each_second));
+        std::mem::take(&mut *load.requests.lock().unwrap()).print();
+        totals.print_since(&totals_before, elapsed);
         first = range.end;
         if in_time / elapsed < 0.9 * rate as f64 {
             break;
