@@ -72,8 +72,8 @@ pub use protocol::{
     Start, Stats,
 };
 pub use runtime::{
-    BackupConnection, Builder, Client, Event, Hold, Holder, Inbox, Lease, Listing, Loan, Pending, Report,
-    Survey, Tail, Worker, Writer, node_status, vouch,
+    BackupConnection, Builder, Client, Event, Hold, Holder, Inbox, Lease, Listing, Loan, Pending,
+    PendingAppends, Report, Survey, Tail, Worker, Writer, node_status, vouch,
 };
 #[doc(hidden)]
 pub use {

@@ -14,6 +14,7 @@ use runnel_proto::wire::{
 use runnel_proto::{Error, NodeId, Position, ShardId, Token};
 use runnel_tls::Tls;
 
+use super::appends::PendingAppends;
 use super::clock::{Patience, now};
 use super::driver;
 use super::handle::Handle;
@@ -298,6 +299,13 @@ impl Client {
     #[must_use = "only the verdict says whether anything was stored"]
     pub fn try_append(&self, channel: impl Into<Channel>, append: Append) -> Pending<Appended> {
         self.call(Operation::Append(channel.into(), Box::new(append)), APPENDED)
+    }
+
+    /// Like [`try_append`](Self::try_append) for each in turn, but far cheaper. The client does nothing else meanwhile, so
+    /// give it a few hundred at most.
+    #[must_use = "only the verdicts say whether anything was stored"]
+    pub fn try_append_all(&self, appends: Vec<(Channel, Box<Append>)>) -> PendingAppends {
+        PendingAppends::new(&self.handle, self.patience, appends)
     }
 
     /// Closes a channel behind the sends made before, and answers with its last position. Later sends are refused

@@ -4,6 +4,7 @@
 //! The application's own threads run the machine, so a call wakes nobody but the connection that carries
 //! it, and a delivery nobody but its reader. No rule of the protocol is decided here.
 
+mod appends;
 mod client;
 mod clock;
 mod driver;
@@ -26,6 +27,7 @@ mod turns;
 mod waiters;
 mod writer;
 
+pub use appends::PendingAppends;
 pub use client::{Builder, Client};
 pub use hold::{Hold, Holder};
 pub use inbox::{Event, Inbox};

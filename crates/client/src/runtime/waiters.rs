@@ -39,6 +39,14 @@ enum Waiter {
     Ended(Ending),
 }
 
+/// Calls with consecutive ids, whose future is woken when the last has ended.
+#[derive(Debug)]
+struct Group {
+    endings: Vec<Option<Ending>>,
+    unanswered: usize,
+    waker: Waker,
+}
+
 #[derive(Clone, Debug)]
 enum Reader {
     Future(Waker),
@@ -72,6 +80,8 @@ pub(super) struct Served {
 pub(super) struct Waiters {
     /// Without the calls whose futures were dropped.
     calls: HashMap<CallId, Waiter>,
+    /// By the id of each one's first call.
+    groups: BTreeMap<CallId, Group>,
     /// Indexed by `HoldId`.
     readers: Vec<Reader>,
     pub tails: HashMap<TailId, Waker>,
@@ -105,9 +115,44 @@ impl Waiters {
             }
             Some(Waiter::Inbox(tag)) => self.inbox.push_back(Entry::Ended(call, tag, ending)),
             Some(Waiter::Ended(_)) => unreachable!("a call ends once"),
-            None => return Some(ending),
+            None => return self.end_in_group(call, ending, woken),
         }
         None
+    }
+
+    /// `endings` has an empty place for each call.
+    pub fn expect_group(&mut self, first: CallId, endings: Vec<Option<Ending>>) {
+        self.groups.insert(first, Group { unanswered: endings.len(), endings, waker: Waker::noop().clone() });
+    }
+
+    fn end_in_group(
+        &mut self,
+        call: CallId,
+        ending: Ending,
+        woken: &mut impl Extend<Waker>,
+    ) -> Option<Ending> {
+        let Some((first, group)) = self.groups.range_mut(..=call).next_back() else { return Some(ending) };
+        let place = usize::try_from(call.0 - first.0).ok().and_then(|at| group.endings.get_mut(at));
+        let Some(place) = place else { return Some(ending) };
+        *place = Some(ending);
+        group.unanswered -= 1;
+        if group.unanswered == 0 {
+            woken.extend([group.waker.clone()]);
+        }
+        None
+    }
+
+    pub fn poll_group(&mut self, first: CallId, waker: &Waker) -> Poll<Vec<Option<Ending>>> {
+        if let Some(group) = self.groups.get_mut(&first).filter(|group| group.unanswered > 0) {
+            group.waker.clone_from(waker);
+            return Poll::Pending;
+        }
+        Poll::Ready(self.forget_group(first))
+    }
+
+    /// Stops waiting for a group, and returns the endings that it has had.
+    pub fn forget_group(&mut self, first: CallId) -> Vec<Option<Ending>> {
+        self.groups.remove(&first).expect("a group is waited for until its future has finished").endings
     }
 
     /// Gives back the room that a burst of calls has left.

@@ -27,6 +27,11 @@ impl Clients {
         Clients { config, count, present: RwLock::default() }
     }
 
+    /// Which of the clients has the channel with that hash.
+    pub fn range_of(&self, hash: u32) -> usize {
+        ((u64::from(hash) * self.count as u64) >> u32::BITS) as usize
+    }
+
     /// The client for the channel with that hash.
     ///
     /// All are made for the first request, so a node that gets none has no connections for them. They are made again when
@@ -38,7 +43,7 @@ impl Clients {
             ));
         }
         let cluster_id = self.config.vitals.cluster_id();
-        let range = ((u64::from(hash) * self.count as u64) >> u32::BITS) as usize;
+        let range = self.range_of(hash);
         let find = |present: &Option<Made>| {
             present
                 .as_ref()

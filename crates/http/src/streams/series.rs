@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use runnel_client::{Append, Appended, Channel, Client, Failure, Outcome, Pending, Verdict};
+use runnel_client::{Append, Appended, Channel, Client, Failure, Outcome, Producer, Verdict};
 use tokio::time::Instant;
 
 use super::caller::Caller;
@@ -15,7 +15,7 @@ use super::{Streams, pace, turns};
 use crate::Problem;
 
 /// No append, and no second try, begins later than this after the first.
-const PATIENCE: Duration = Duration::from_secs(10);
+pub const PATIENCE: Duration = Duration::from_secs(10);
 
 /// A stream, and who appends to it.
 pub struct Series<'a> {
@@ -30,32 +30,48 @@ impl Series<'_> {
     /// Gives `take` the outcome of each append, in order.
     pub async fn append(&self, appends: &[Append], mut take: impl FnMut(Result<Appended, Problem>)) {
         let deadline = Instant::now() + PATIENCE;
-        for (index, run) in appends.chunk_by(may_follow_at_once).enumerate() {
+        let runs = appends.chunk_by(|earlier, later| may_follow_at_once(&earlier.producer, &later.producer));
+        for (index, run) in runs.enumerate() {
             if index > 0
                 && let Err(problem) = self.check_still_allowed(deadline)
             {
                 run.iter().for_each(|_| take(Err(problem.clone())));
                 continue;
             }
-            let calls = self.call_all(run);
-            let mut is_unbroken = true;
-            for (append, call) in run.iter().zip(calls) {
-                let mut outcome = call.await;
-                if is_unbroken
-                    && self.deserves_another_try(append, &outcome)
-                    && self.check_still_allowed(deadline).is_ok()
-                {
-                    outcome = Box::pin(self.append_alone(append.clone())).await;
-                }
-                // Behind a failure, a producer's appends would each wait for a gap that nothing here will fill.
-                is_unbroken &= outcome.as_ref().is_ok_and(|it| it.verdict().refusal(true).is_none());
-                take(outcome.map_err(Problem::from));
-            }
+            let calls = run.iter().map(|append| (self.channel.clone(), append.clone().into()));
+            let first_tries = self.client.try_append_all(calls.collect()).await;
+            self.settle(run, first_tries, deadline, &mut take).await;
         }
     }
 
-    fn call_all(&self, run: &[Append]) -> Vec<Pending<Appended>> {
-        run.iter().map(|append| self.client.try_append(self.channel, append.clone())).collect()
+    /// Gives `take` the last outcome of each append of a run, all of which have been tried once.
+    pub async fn settle(
+        &self,
+        run: &[Append],
+        first_tries: Vec<Outcome<Appended>>,
+        deadline: Instant,
+        mut take: impl FnMut(Result<Appended, Problem>),
+    ) {
+        let (mut is_unbroken, mut is_gap_filled) = (true, false);
+        for (append, mut outcome) in run.iter().zip(first_tries) {
+            if is_unbroken && self.deserves_another_try(append, &outcome) {
+                match self.check_still_allowed(deadline) {
+                    Ok(()) => {
+                        outcome = Box::pin(self.append_alone(append.clone())).await;
+                        is_gap_filled |= is_stored(&outcome);
+                    }
+                    // Its first verdict would name a missing append that is stored by now.
+                    Err(problem) if is_gap_filled => {
+                        take(Err(problem));
+                        continue;
+                    }
+                    Err(_) => {}
+                }
+            }
+            // Behind a failure, a producer's appends would each wait for a gap that nothing here will fill.
+            is_unbroken &= is_stored(&outcome);
+            take(outcome.map_err(Problem::from));
+        }
     }
 
     fn check_still_allowed(&self, deadline: Instant) -> Result<(), Problem> {
@@ -88,8 +104,13 @@ impl Series<'_> {
     }
 }
 
-fn may_follow_at_once(earlier: &Append, later: &Append) -> bool {
-    match (&earlier.producer, &later.producer) {
+pub fn is_stored(outcome: &Outcome<Appended>) -> bool {
+    outcome.as_ref().is_ok_and(|appended| appended.verdict().refusal(true).is_none())
+}
+
+/// Whether the appends of these producers can be in one run.
+pub fn may_follow_at_once(earlier: &Option<Producer>, later: &Option<Producer>) -> bool {
+    match (earlier, later) {
         (None, None) => true,
         (Some(earlier), Some(later)) => {
             (&earlier.id, earlier.epoch, earlier.seq + 1) == (&later.id, later.epoch, later.seq)

@@ -248,6 +248,15 @@ async fn rights_and_quotas_hold_for_each_line_and_refusals_of_rights_are_audited
     assert_eq!(statuses(&answer), [200; 4]);
     let stored = read_all(&client, "own/b").await;
     assert_eq!(Vec::from_iter(stored.iter().map(|message| message.body[1])), b"0123");
+
+    // Those that have not had their turn after 10 s are not told of a gap, unless the line before them has failed.
+    let quota = Quota { messages_per_second: 20, ..Quota::default() };
+    let token = sign(&guarded.signer.clone().with_quota(quota), "slow", LONG, &grants);
+    let lines = text((0..1_000).map(|seq| line("own/c", seq)));
+    let answer = outcomes(&expect(207, http, &format!("{BATCH}?access_token={token}"), &[], &lines).body);
+    let stored = answer.iter().take_while(|outcome| outcome["status"] == 200).count();
+    assert!([429, 503].contains(&statuses(&answer)[stored]), "{}", answer[stored]);
+    assert_eq!(read_all(&client, "own/c").await.len(), stored);
 }
 
 /// Writers repeat each batch until it is answered with 200, and hang up on some, while each node is killed in turn.

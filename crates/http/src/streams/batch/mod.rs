@@ -1,33 +1,34 @@
 //! `POST /v1/batch`: many appends in one request, one on each line.
 //!
 //! 1. The whole body is received and checked, and room is made for all that it will take. A failure up to here has no effect.
-//! 2. Each stream's lines are appended as a [`Series`], and all streams at once.
+//! 2. The lines are [appended](calls), each stream's in their order and all streams at once.
 //! 3. The answer has an outcome for each line, which is what a POST of that line alone would have got.
 
+mod calls;
 mod line;
 
-use std::collections::HashMap;
 use std::collections::hash_map::Entry;
+use std::collections::{BTreeMap, btree_map};
 use std::io::Write;
 use std::sync::Arc;
 
 use axum::body::Body;
 use axum::http::{Method, StatusCode, header};
 use axum::response::{IntoResponse, Response};
-use futures_util::StreamExt;
-use futures_util::stream::FuturesUnordered;
-use runnel_client::{Append, Bytes, Channel, Client, Code, Error};
+use foldhash::{HashMap, HashMapExt};
+use futures_util::future::join_all;
+use runnel_client::{Bytes, Code, Error};
 use runnel_proto::name;
 use tokio::task::coop;
+use tokio::time::Instant;
 
 use super::asked::{self, Asked};
 use super::body::Received;
-use super::caller::Caller;
-use super::receipt::{Posted, Receipt};
-use super::series::Series;
+use super::receipt::Receipt;
 use super::terms::Head;
-use super::{Streams, compression, json, preconditions};
+use super::{Streams, compression, json, preconditions, series};
 use crate::Problem;
+use calls::{Calls, Group, Place, Stream};
 use line::Line;
 
 pub const PATH: &str = "/v1/batch";
@@ -38,21 +39,13 @@ const MAX_LINES: usize = 10_000;
 /// What a line takes beside its text and its messages: its append, its stream's future, its call, and its outcome.
 const LINE_BYTES: usize = 2_048;
 
-/// A batch's lines for one stream.
-struct Lines {
-    client: Client,
-    channel: Channel,
-    has_quota: bool,
-    appends: Vec<Append>,
-    /// For each append, its index among the outcomes.
-    places: Vec<(usize, Posted)>,
-}
-
 #[derive(Default)]
-struct Batch {
+struct Batch<'a> {
     /// Each line's number, and its receipt once it has one.
     outcomes: Vec<(usize, Option<Receipt>)>,
-    by_stream: Vec<Lines>,
+    streams: Vec<Stream>,
+    /// By the index of the client.
+    groups: BTreeMap<usize, Group<'a>>,
 }
 
 /// It has a task of its own, which goes on if the caller hangs up. So its room is taken for as long as its calls keep its body.
@@ -68,44 +61,41 @@ async fn receive_and_append(streams: &Streams, asked: &Asked, body: Body) -> Res
     }
     preconditions::allow_only(&asked.headers, &[])?;
     asked.check_batch_head()?;
+    let began = Instant::now();
     let mut body =
         streams.batches.receive(asked.caller.subject_id(), &asked.headers, body, MAX_BYTES).await?;
-    let Batch { mut outcomes, by_stream } = Batch::read(streams, asked, &mut body).await?;
+    let (received, bytes) = (Instant::now(), body.bytes.clone());
+    let mut batch = Batch::read(streams, asked, &bytes, &mut body).await?;
     asked.caller.confirm()?;
 
-    let mut under_way = FuturesUnordered::new();
-    for lines in by_stream {
-        under_way.push(lines.append(streams, &asked.caller));
+    let read = Instant::now();
+    let deadline = read + series::PATIENCE;
+    let calls =
+        Calls { server: streams, caller: &asked.caller, body: &bytes, streams: &batch.streams, deadline };
+    let receipts = join_all(batch.groups.into_values().map(|group| calls.make(group))).await;
+    let stored = Instant::now();
+    for (index, receipt) in receipts.into_iter().flatten().flatten() {
+        batch.outcomes[index].1 = Some(receipt);
     }
-    while let Some(receipts) = under_way.next().await {
-        for (index, receipt) in receipts {
-            outcomes[index].1 = Some(receipt);
-        }
-    }
-    let (status, text) = answer(&outcomes);
-    let response = (status, [(header::CONTENT_TYPE, "application/json")], text).into_response();
+    let (status, text) = answer(&batch.outcomes);
+    let spans = [received - began, read - received, stored - read, stored.elapsed()];
+    let [receive, read, store, answer] = spans.map(|span| span.as_secs_f64() * 1e3);
+    let timing =
+        format!("receive;dur={receive:.2}, read;dur={read:.2}, store;dur={store:.2}, answer;dur={answer:.2}");
+    let response =
+        (status, [("content-type", "application/json"), ("server-timing", &timing)], text).into_response();
     Ok(compression::compress(&asked.headers, response).await)
 }
 
-impl Lines {
-    /// Gives each line's receipt, with its index among the outcomes.
-    async fn append(self, streams: &Streams, caller: &Caller) -> Vec<(usize, Receipt)> {
-        let Lines { client, channel, has_quota, appends, places } = self;
-        let series = Series { streams, caller, client: &client, channel: &channel, has_quota };
-        let (mut places, mut receipts) = (places.into_iter(), Vec::with_capacity(appends.len()));
-        let take = |outcome| {
-            receipts.extend(places.next().map(|(index, posted)| (index, Receipt::new(posted, outcome))));
-        };
-        series.append(&appends, take).await;
-        receipts
-    }
-}
-
-impl Batch {
-    async fn read(streams: &Streams, asked: &Asked, body: &mut Received<'_>) -> Result<Batch, Problem> {
-        let bytes = body.bytes.clone();
-        json::check_not_utf16(&bytes)?;
-        let count = json::lines(json::text(&bytes)).take(MAX_LINES + 1).count();
+impl<'a> Batch<'a> {
+    async fn read(
+        streams: &Streams,
+        asked: &Asked,
+        bytes: &'a Bytes,
+        body: &mut Received<'_>,
+    ) -> Result<Batch<'a>, Problem> {
+        json::check_not_utf16(bytes)?;
+        let count = json::lines(json::text(bytes)).take(MAX_LINES + 1).count();
         if count == 0 {
             return Err(Problem::bad_request("the batch has no lines"));
         }
@@ -116,9 +106,10 @@ impl Batch {
         body.make_room_for_bytes(bytes.len() + count * LINE_BYTES)?;
 
         let (mut batch, mut known) = (Batch::default(), HashMap::with_capacity(count));
-        for (number, text) in json::lines(json::text(&bytes)) {
-            let refusal = match Line::parse(&bytes, text)
-                .and_then(|line| batch.add(streams, asked, &mut known, line))
+        batch.outcomes.reserve_exact(count);
+        for (number, text) in json::lines(json::text(bytes)) {
+            let refusal = match Line::parse(bytes, text)
+                .and_then(|line| batch.add(streams, asked, &mut known, line, text))
             {
                 Ok(0) => None,
                 Ok(more_items) => body.make_room_for(more_items).map(|()| None)?,
@@ -137,6 +128,7 @@ impl Batch {
         asked: &Asked,
         known: &mut HashMap<(Bytes, Bytes), usize>,
         line: Line,
+        text: &'a [u8],
     ) -> Result<usize, Problem> {
         let (topic, name) = line.target()?;
         asked::check_names(topic.as_bytes(), name.as_bytes())?;
@@ -145,17 +137,23 @@ impl Batch {
             Entry::Vacant(unknown) => {
                 let (topic, name) = unknown.key();
                 let channel = asked.channel_of_line(topic, name)?;
-                let client = streams.clients.for_hash(name::hash(topic, name))?;
+                let hash = name::hash(topic, name);
+                let range = streams.clients.range_of(hash);
+                if let btree_map::Entry::Vacant(group) = self.groups.entry(range) {
+                    group.insert(Group { client: streams.clients.for_hash(hash)?, lines: Vec::new() });
+                }
                 let has_quota = streams.has_quota(&asked.caller, topic);
-                let (appends, places) = (Vec::with_capacity(1), Vec::with_capacity(1));
-                self.by_stream.push(Lines { client, channel, has_quota, appends, places });
-                *unknown.insert(self.by_stream.len() - 1)
+                self.streams.push(Stream { channel, has_quota, range, last: None, is_one_run: true });
+                *unknown.insert(self.streams.len() - 1)
             }
         };
         let (append, posted) = line.append(name)?;
         let items: usize = append.messages.iter().map(|message| 1 + message.headers.len()).sum();
-        self.by_stream[stream].appends.push(append);
-        self.by_stream[stream].places.push((self.outcomes.len(), posted));
+        let Stream { range, last, is_one_run, .. } = &mut self.streams[stream];
+        *is_one_run &= last.as_ref().is_none_or(|last| series::may_follow_at_once(last, &append.producer));
+        *last = Some(append.producer.clone());
+        let group = self.groups.get_mut(range).expect("it was made with the stream");
+        group.lines.push((Place { text, posted, outcome: self.outcomes.len(), stream }, append.into()));
         Ok(items.saturating_sub(1))
     }
 }
