@@ -105,7 +105,7 @@ async fn lines_wait_for_a_quota_that_passes_within_the_deadline() {
     let send = async |name: &str, quota, input: String| {
         let token = sign(&guarded.signer.clone().with_quota(quota), name, LONG, &grants);
         let mut command =
-            command(&guarded.cluster, &format!("send {name} --lines --deadline 60s --token {token}"));
+            command(&guarded.cluster, &format!("send {name} --lines --deadline 20s --token {token}"));
         command.env("RUNNEL_TLS_CA", guarded.cluster.certificates().join("ca.pem"));
         Running::start_with_input(&mut command, input.into()).end().await
     };
@@ -115,7 +115,7 @@ async fn lines_wait_for_a_quota_that_passes_within_the_deadline() {
     let stored = read_all(&guarded.cluster.client().await, "paced").await;
     assert!(stored.iter().map(|message| &message.body[..]).eq(lines(3_000).lines().map(str::as_bytes)));
 
-    let long_lines = format!("{:60000}\n", 1).repeat(3);
-    let ended = send("starved", Quota { bytes_per_second: 10, ..Quota::default() }, long_lines).await;
+    let long_lines = format!("{:6000}\n", 1).repeat(3);
+    let ended = send("starved", Quota { bytes_per_second: 100, ..Quota::default() }, long_lines).await;
     ended.failed(1, "stored up to line 1, and the rest was refused");
 }
