@@ -379,6 +379,8 @@ When you add an entry, add one line for it to the list where it belongs.
 - [4170](4170-batches-and-streaming-bodies.md) A line of a batch is a POST, and keeps its order because no second try can overtake.
 - [4171](4171-what-an-http-append-costs.md) Where the time of an append over HTTP goes, singly and in batches, and what gathering the calls gains.
 - [4172](4172-lines-replays-and-go.md) `send --lines` uses a writer, a replay is a tail, long reads scan the index, and Go keeps its machine code.
+- [4175](4175-what-batches-wait-for.md) Batches wait for nodes that add workers too late. Making their calls together saves a fifth of the CPU.
+- [4176](4176-breaking-batches-lines-and-replays.md) A busy program failed its replay, and `send --lines` outran quotas. Batches and streaming bodies kept their promises under faults.
 - [4130](4130-packed-frames.md) Packed frames send what differs from a channel's last message, by whole fields. That beats zstd in bytes and CPU, and betrays no text.
 - [4110](4110-rows-are-on.md) Format 9 is the newest, only finalize raises a format, and a leader measures only what it has synced.
 - [4111](4111-two-real-builds.md) The previous release's source is kept for the upgrade's tests, and the image needs no daemon.
