@@ -85,7 +85,7 @@ pub fn start(listener: TcpListener, config: Config) -> io::Result<Server> {
         while rustix::event::poll(&mut door, None) == Err(rustix::io::Errno::INTR) {}
         connection_table.enter(Phase::Accepting);
         let threads =
-            std::thread::available_parallelism().map_or(1, |cores| cores.get() / 2).clamp(1, std::env::var("HTTPT").map_or(MAX_THREADS, |it| it.parse().unwrap()));
+            std::thread::available_parallelism().map_or(1, |cores| cores.get() / 2).clamp(1, MAX_THREADS);
         let mut runtime = tokio::runtime::Builder::new_multi_thread();
         runtime.worker_threads(threads).thread_name("http").enable_all().build()?.block_on(async {
             let (listener, tls) = (

@@ -98,7 +98,7 @@ impl<'scope, 'env> Scaling<'scope, 'env> {
         let wanted = match self.config.shuffles_workers {
             true => rand::random_range(1..=most),
             false if let Some(workers) = for_replay => workers.min(most),
-            false => self.policy.review(load, most).max(std::env::var("MINW").map_or(1usize, |it| it.parse().unwrap())),
+            false => self.policy.review(load, most),
         };
         let workers = self.start_threads(wanted, paused, now);
         if workers > 1 {
