@@ -21,7 +21,7 @@ Three bare threads wrote and synced 1 MiB at a time, for one second, over files 
 Over 9 GB of files and for 5 s, the same disk took 1,077 and 1,327 MB a second directly, and 1,724 through the cache. So the first figures are of the host's own cache, and **direct writes do not raise the lasting rate.**
 
 In the nodes the two ways took turns each second, nine times each. Direct writes had a median of 11.1 ms against 12.4, and the second-worst second had a p99 of 30 ms against 54. The median second had 28 against 30.
-An earlier comparison of single periods had shown nothing, as had the study before it. No later run had a write of 100 ms at 2M a second.
+An earlier comparison of single periods had shown nothing, as had the study before it. No later run on a calm host had a write of 100 ms at 2M a second.
 
 Several syncs in flight were not built. A batch waits 0.3 ms for the one before it, of 13 in all.
 

@@ -37,13 +37,28 @@ Each column is one run on an EPYC of family 25, with the timers of the commit "T
 The median at 2M is within twice the limit. Its worst second had 36 ms, when one write took 16 ms in the device.
 **The two runs at 2M before it were worse.** With 0.57 cores stolen the worst window had 48 ms. With 5.6 stolen, in the machine's first run, 24.6M sends failed, there were 43 elections, and the disk gave 739 MB a second.
 
+## Off and on
+
+One build, that of the commit "Switch the work on the peak off and on", ran 2M a second for 40 s, three times each way in turn. *Off* is without 4051, 4052, 4053 and the paced removal. Both have rows, and queue their entries. No send failed, and no run had a violation.
+
+| | Off | On |
+|---|---|---|
+| Cores that the host took | 1.45, 0.15, 0.01 | 0.58, 0.02, 0.01 |
+| Median, ms | 36, 19.3, 15.9 | 16.5, 13.1, 11.9 |
+| The worst window's p99, ms | 1,376, 71, 44 | 62, 31, 28 |
+| CPU, µs | 8.0, 8.4, 8.1 | 8.2, 8.2, 7.8 |
+| Written, B | 505, 510, 509 | 466, 469, 470 |
+
+The host grew calmer as they went, which favours *on*, so the last pair is the fair one. **The target of 25 ms is still missed.** The cores that background work gave up went into shorter steps, so a message costs about the same.
+After those, 2.5M had a worst window of 40 ms. 3M had p99s of 43 to 56 ms for 7 s, and then the disk's queue grew: 2.84M were delivered, at waits of up to 6 s, though none failed in those 25 s.
+
 ## What stands in the way
 
-1. **The disk's lasting rate.** 3M needs 1.41 GB a second, and 4M 1.88. Offered 3M the nodes got 1.28, and offered 4M they got 1.33, which is 2.8M messages, with 7 of their 22 cores idle.
+1. **The disk's lasting rate.** 3M needs 1.41 GB a second, and 4M 1.88. Offered 3M the nodes got 1.28, and offered 4M they got 1.33, which is 2.8M messages, with about 8 of their 22 cores idle.
    Three bare writers got 1.08 to 1.72 from such a disk, in three runs of 5 s over 9 GB. Three copies of the bodies alone are 300 of the 470 B. So 4M needs a disk for each node, and 3M at least a better one.
-2. **An overload feeds itself.** 3M held for 6 s, with p99s of 43 to 126 ms. Once nodes say `slow_down`, every send passes the client's throttle, whose trees then take about half of the generator's time. Its lag was 289 ms in that run.
+2. **An overload feeds itself.** 3M held for 6 s, with p99s of 43 to 126 ms. Once nodes say `slow_down`, every send passes the client's throttle, whose trees then take over a third of the generator's time. Its lag was 289 ms in that run.
 3. **The CPU target of 6.5 µs at 2M** is missed because workers spend spare time on shorter steps. The same build took 6.5 µs at 2.5M and 5.0 in an overload. A third of the workers' time is in the kernel, mostly for 900 connections every 4 ms.
 4. **A host that takes cores takes the disk too,** since the disk is one of the host's threads. I infer that from the disturbed run above, where syncs took 55 ms on average.
 5. **`dense`** had a median of 4.3 ms and a worst window of 8.3, at 90 µs. Its commit takes 2.4 ms, of which 1.7 are the log's: its files are new, so each batch has two syncs. Closer batches and a shorter interval each gained 0.8 ms at most.
 
-The slices had shortened the steps by which the policy knows a worker that is behind, so nodes kept five workers at 2.5M. A pass now counts as one step. The runs above are from before that.
+The slices had shortened the steps by which the policy knows a worker that is behind, so nodes kept five workers at 2.5M. A pass now counts as one step. The table is from before that, and the runs off and on from after it.
