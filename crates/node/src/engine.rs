@@ -29,6 +29,7 @@ use crate::kept_damage::{DamageWatch, Work};
 use crate::membership::Membership;
 use crate::network::{Dialled, Network, Poller};
 use crate::pace::Pace;
+use crate::stages::{Stage, Stages};
 use crate::threads::{
     Alarm, ControlBudget, Mailbox, Pausable, Paused, Scaling, Shared, Sleeper, Syncs, Urgency, WorkerThread,
     patience,
@@ -81,6 +82,7 @@ struct Engine<'scope, 'env> {
     /// How often several workers have been paused, and for how long in all.
     pauses: u64,
     time_paused: Duration,
+    stages: Stages,
     may_have_set_aside: bool,
     has_set_aside: bool,
 }
@@ -228,6 +230,7 @@ pub fn run(
                 housekeeping_due: Instant::now(),
                 pauses: 0,
                 time_paused: Duration::ZERO,
+                stages: Stages::default(),
                 may_have_set_aside: true,
                 has_set_aside: true,
             };
@@ -322,6 +325,8 @@ impl Engine<'_, '_> {
         if now >= self.housekeeping_due && now.elapsed() < 4 * HOUSEKEEPING {
             self.housekeeping_due = now + HOUSEKEEPING;
             membership.keep(&mut paused.shared.broker, paused.shared.network.has_links(), now)?;
+            paused.workers.iter_mut().for_each(|thread| self.stages.take_from(&mut thread.poller.stages));
+            paused.shared.broker.set_stages(self.stages.by_name());
             self.keep_house(&mut paused.shared)?;
             self.damage_watch.review(&paused.shared.broker, now)?;
             if self.store.has_scrubbed_index() && paused.shared.broker.set_index_doubted(false) {
@@ -352,6 +357,7 @@ impl Engine<'_, '_> {
             self.budget.spend(ended);
             self.pauses += 1;
             self.time_paused += ended - began;
+            self.stages.record(Stage::Pause, ended - began, 1);
         } else {
             paused.workers.at(0).count_step(ended - began, &self.pace, &paused.shared.disk);
         }
@@ -402,6 +408,8 @@ impl Engine<'_, '_> {
             }
             broker.handle_synced(synced.end, synced.mark, network.clock.at(synced.ended_at));
             broker.record_sync(synced.ended_at - synced.began_at);
+            self.stages.record(Stage::LogQueue, (synced.began_at - synced.opened_at) / 2, synced.bytes);
+            self.stages.record(Stage::LogSync, synced.ended_at - synced.began_at, synced.bytes);
         }
         for (done, _counted) in results.try_iter().take(result_count) {
             broker.handle_done(done);

@@ -30,6 +30,7 @@ mod process;
 mod queue;
 mod relay;
 mod scheduling;
+mod stages;
 mod threads;
 mod time_slice;
 mod token_checker;

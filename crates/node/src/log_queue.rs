@@ -5,6 +5,7 @@
 //! shares the next one (group commit). Only one batch is ever being written, which recovery relies on.
 
 use std::sync::{Condvar, Mutex, MutexGuard};
+use std::time::Instant;
 
 use runnel_model::storage::Mark;
 use runnel_store::{Batch, LogBuffer};
@@ -21,12 +22,14 @@ struct State {
     buffer: LogBuffer,
     /// The disk watermark that the batch must carry if it is sealed now.
     mark: Mark,
+    /// When the open batch got its first append.
+    opened_at: Option<Instant>,
     is_closed: bool,
 }
 
 impl LogQueue {
     pub fn new(buffer: LogBuffer) -> LogQueue {
-        let state = State { buffer, mark: Mark::default(), is_closed: false };
+        let state = State { buffer, mark: Mark::default(), opened_at: None, is_closed: false };
         LogQueue { state: Mutex::new(state), has_appends: Condvar::new() }
     }
 
@@ -40,6 +43,7 @@ impl LogQueue {
     /// Other appends and the next sync wait for `append`, so it should only copy. Call [`LogQueue::wake`] afterwards.
     pub fn append<E>(&self, append: impl FnOnce(&mut LogBuffer) -> Result<Mark, E>) -> Result<(), E> {
         let mut state = self.lock();
+        state.opened_at.get_or_insert_with(Instant::now);
         match append(&mut state.buffer) {
             Ok(mark) => state.mark = state.mark.max(mark),
             Err(error) => {
@@ -58,9 +62,9 @@ impl LogQueue {
         }
     }
 
-    /// Waits until there are appends, and seals them. Returns `None` once the queue is closed.
+    /// Waits until there are appends, and seals them. Also says when the first was made. Returns `None` once the queue is closed.
     /// `written` is the previous batch, whose memory is used again.
-    pub fn next_batch(&self, written: Option<Batch>) -> Option<Batch> {
+    pub fn next_batch(&self, written: Option<Batch>) -> Option<(Batch, Instant)> {
         let mut state = self.lock();
         if let Some(written) = written {
             state.buffer.recycle(written);
@@ -71,7 +75,7 @@ impl LogQueue {
             return None;
         }
         let mark = state.mark;
-        state.buffer.seal(mark)
+        state.buffer.seal(mark).zip(state.opened_at.take())
     }
 
     /// Ends the log thread after the batch that it is writing. Appends that were not sealed are dropped.
@@ -104,7 +108,7 @@ mod tests {
         for writes in [1, 3, 2] {
             std::thread::scope(|scope| _ = scope.spawn(|| append(writes)));
         }
-        writer.write(queue.next_batch(None).unwrap()).unwrap();
+        writer.write(queue.next_batch(None).unwrap().0).unwrap();
 
         let recovered = drive.open(Options::default()).unwrap().recovered;
         assert_eq!(recovered.mark, Mark { run: 1, writes: 3 });

@@ -1239,6 +1239,12 @@ export interface Timings {
   liveDelivery: Timing | undefined;
   backlogDelivery: Timing | undefined;
   sync: Timing | undefined;
+  stages: { [key: string]: Timing };
+}
+
+export interface Timings_StagesEntry {
+  key: string;
+  value: Timing | undefined;
 }
 
 export interface Timing {
@@ -8094,7 +8100,13 @@ export const TopicCensus: MessageFns<TopicCensus> = {
 };
 
 function createBaseTimings(): Timings {
-  return { acknowledgment: undefined, liveDelivery: undefined, backlogDelivery: undefined, sync: undefined };
+  return {
+    acknowledgment: undefined,
+    liveDelivery: undefined,
+    backlogDelivery: undefined,
+    sync: undefined,
+    stages: {},
+  };
 }
 
 export const Timings: MessageFns<Timings> = {
@@ -8111,6 +8123,9 @@ export const Timings: MessageFns<Timings> = {
     if (message.sync !== undefined) {
       Timing.encode(message.sync, writer.uint32(34).fork()).join();
     }
+    globalThis.Object.entries(message.stages).forEach(([key, value]: [string, Timing]) => {
+      Timings_StagesEntry.encode({ key: key as any, value }, writer.uint32(42).fork()).join();
+    });
     return writer;
   },
 
@@ -8157,6 +8172,74 @@ export const Timings: MessageFns<Timings> = {
             }
 
             message.sync = Timing.decode(reader, reader.uint32());
+            continue;
+          }
+          case 5: {
+            if (tag !== 42) {
+              break;
+            }
+
+            const entry5 = Timings_StagesEntry.decode(reader, reader.uint32());
+            if (entry5.value !== undefined) {
+              message.stages[entry5.key] = entry5.value;
+            }
+            continue;
+          }
+        }
+        if ((tag & 7) === 4 || tag === 0) {
+          break;
+        }
+        reader.skip(tag & 7);
+      }
+      return message;
+    } finally {
+      (reader as any).__tsProtoDecodeDepth = previousRecursionDepth;
+    }
+  },
+};
+
+function createBaseTimings_StagesEntry(): Timings_StagesEntry {
+  return { key: "", value: undefined };
+}
+
+export const Timings_StagesEntry: MessageFns<Timings_StagesEntry> = {
+  encode(message: Timings_StagesEntry, writer: BinaryWriter = new BinaryWriter()): BinaryWriter {
+    if (message.key !== "") {
+      writer.uint32(10).string(message.key);
+    }
+    if (message.value !== undefined) {
+      Timing.encode(message.value, writer.uint32(18).fork()).join();
+    }
+    return writer;
+  },
+
+  decode(input: BinaryReader | Uint8Array, length?: number): Timings_StagesEntry {
+    const reader = input instanceof BinaryReader ? input : new BinaryReader(input);
+    const previousRecursionDepth = (reader as any).__tsProtoDecodeDepth ?? 0;
+    if (previousRecursionDepth >= 100) {
+      throw new globalThis.Error("protobuf decode recursion limit exceeded");
+    }
+    (reader as any).__tsProtoDecodeDepth = previousRecursionDepth + 1;
+    try {
+      const end = length === undefined ? reader.len : reader.pos + length;
+      const message = createBaseTimings_StagesEntry();
+      while (reader.pos < end) {
+        const tag = reader.uint32();
+        switch (tag >>> 3) {
+          case 1: {
+            if (tag !== 10) {
+              break;
+            }
+
+            message.key = reader.string();
+            continue;
+          }
+          case 2: {
+            if (tag !== 18) {
+              break;
+            }
+
+            message.value = Timing.decode(reader, reader.uint32());
             continue;
           }
         }

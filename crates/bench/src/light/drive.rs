@@ -203,7 +203,11 @@ impl<'a> Driver<'a> {
     fn turn(&mut self) -> Result<()> {
         let clock = self.stage.clock;
         thread::sleep((self.turn_began + self.stage.scenario.light.tick).since(clock.now()));
-        self.turn_began = clock.now();
+        let previous = std::mem::replace(&mut self.turn_began, clock.now());
+        if let Some(second) = self.worker.tally.second(previous) {
+            let length = self.turn_began.since(previous);
+            (0..length.as_micros() / 100).for_each(|_| second.client_read.record(length / 2));
+        }
         self.worker.receive()?;
         if self.turn_began >= self.timer_due {
             self.timer_due = self.turn_began + TIMER_PERIOD;

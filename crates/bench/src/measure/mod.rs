@@ -3,6 +3,7 @@
 
 mod ends;
 pub mod meter;
+pub mod stages;
 mod tally;
 mod usage;
 mod waits;

@@ -39,6 +39,9 @@ pub struct Second {
     pub attaches: Waits,
     /// From schedule to the moment when the generator got round to it.
     pub lag: Waits,
+    /// Half of the light generator's turns, once for each 100 µs of them. A delivery waits about so long to be read.
+    #[serde(default)]
+    pub client_read: Waits,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -144,6 +147,7 @@ impl Tally {
             mine.bystanders.add(&theirs.bystanders);
             mine.attaches.add(&theirs.attaches);
             mine.lag.add(&theirs.lag);
+            mine.client_read.add(&theirs.client_read);
         }
         self.live += other.live;
         self.resume.add(&other.resume);

@@ -67,6 +67,10 @@ impl Waits {
         sum
     }
 
+    pub fn mean_ended_ms(&self) -> f64 {
+        self.ended.mean().round() / 1000.0
+    }
+
     /// The longest of the waits that have ended, if any has.
     pub fn longest_ended_ms(&self) -> Option<f64> {
         (!self.ended.is_empty()).then(|| self.ended.max() as f64 / 1000.0)

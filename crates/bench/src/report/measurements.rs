@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::faults::{Placement, Record};
 use crate::measure::meter::Reading;
+use crate::measure::stages::Stages;
 use crate::measure::{Tally, Usage};
 use crate::time::Moment;
 
@@ -43,6 +44,11 @@ pub struct Measurements {
     /// For each second, or empty where there is no `/proc`.
     pub usage: Vec<Usage>,
     pub counters: Counters,
+    /// The nodes' stages over the measured time, and in each second if the scenario asks for that.
+    #[serde(default)]
+    pub stages: Stages,
+    #[serde(default)]
+    pub stages_by_second: Vec<Stages>,
     /// Of each part's history.
     pub judgments: Vec<runnel_check::Report>,
     /// How often promises 11 and 12 applied, if they were judged.

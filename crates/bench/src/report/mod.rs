@@ -11,6 +11,7 @@ use std::time::Duration;
 use serde::Serialize;
 
 use crate::faults::{Placement, REPLICAS, Record};
+use crate::measure::stages::{StageTimes, Stages};
 use crate::measure::{Second, Usage, Waits};
 use crate::scenario::FaultKind;
 use crate::time::Moment;
@@ -84,6 +85,7 @@ pub struct Report {
     generator_lag_p99_ms: Option<f64>,
     generator_cores: Option<f64>,
     steal_cores: Option<f64>,
+    stages: Stages,
     classes: BTreeMap<String, ClassReport>,
     fault_log: Vec<FaultReport>,
     placement: Option<Placement>,
@@ -146,6 +148,8 @@ struct Period {
     broker_written_bytes_per_s: Option<f64>,
     disk_bytes_held: Option<u64>,
     index_bytes: Option<u64>,
+    #[serde(skip_serializing_if = "Stages::is_empty")]
+    stages: Stages,
 }
 
 impl Report {
@@ -160,6 +164,10 @@ impl Report {
                 &waits[range.clone()],
                 usage.get(range).unwrap_or_default(),
             )
+        };
+        let one_second = |at_s: usize| {
+            let stages = run.stages_by_second.get(at_s).map(|it| with_generator(it, &seconds[at_s..=at_s]));
+            Period { stages: stages.unwrap_or_default(), ..period(at_s, 1) }
         };
         let (whole, all) = (period(0, seconds.len()), Waits::sum(&waits));
         let step_seconds = seconds.len().checked_div(run.steps).unwrap_or(0);
@@ -253,6 +261,7 @@ impl Report {
             generator_lag_p99_ms: whole.generator_lag_p99_ms,
             generator_cores: whole.generator_cores,
             steal_cores: whole.steal_cores,
+            stages: with_generator(&run.stages, seconds),
             classes: run
                 .classes
                 .iter()
@@ -267,7 +276,7 @@ impl Report {
             counters_at_end: run.counters.at_end.clone(),
             violation_examples: tally.examples.clone(),
             histories: run.judgments.clone(),
-            series: (0..seconds.len()).map(|second| period(second, 1)).collect(),
+            series: (0..seconds.len()).map(one_second).collect(),
         }
     }
 }
@@ -329,6 +338,7 @@ impl Period {
         };
         Period {
             at_s,
+            stages: Stages::new(),
             offered_per_s: rate(seconds, |second| second.offered),
             delivered_per_s,
             sends_failed: seconds.iter().map(|second| second.failed).sum(),
@@ -361,6 +371,17 @@ fn worst_window<'a>(seconds: impl IntoIterator<Item = &'a Waits>) -> Option<f64>
     let seconds = Vec::from_iter(seconds);
     let windows = seconds.windows(seconds.len().clamp(1, WINDOW_SECONDS));
     highest(windows.map(|window| Waits::sum(window.iter().copied()).quantile_ms(0.99)))
+}
+
+/// The nodes' stages, the generator's, and the whole wait.
+fn with_generator(of_nodes: &Stages, seconds: &[Second]) -> Stages {
+    let own = [
+        ("generator", Waits::sum(seconds.iter().map(|second| &second.lag))),
+        ("client_read", Waits::sum(seconds.iter().map(|second| &second.client_read))),
+        ("whole", Waits::sum(seconds.iter().flat_map(|second| &second.classes))),
+    ];
+    let own = own.iter().filter_map(|(name, waits)| Some(((*name).to_owned(), StageTimes::of_waits(waits)?)));
+    own.chain(of_nodes.clone()).collect()
 }
 
 fn nearest_second(time: Duration) -> usize {

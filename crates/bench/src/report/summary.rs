@@ -10,6 +10,19 @@ use crate::measure::NEVER_MS;
 
 /// Above this p99 of the generator's lag, the summary warns that the run measured the generator.
 const TOLERABLE_LAG_MS: f64 = 10.0;
+/// In the order in which a message passes them. Those that are indented are parts of the one above.
+const STAGES: [&str; 10] = [
+    "generator",
+    "socket",
+    "mailbox",
+    "commit",
+    "  log_queue",
+    "  log_sync",
+    "  step",
+    "output",
+    "client_read",
+    "whole",
+];
 
 impl fmt::Display for Report {
     fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
@@ -164,6 +177,16 @@ impl Report {
                 [name.clone(), timed, time(class.p50_ms), time(class.p99_ms), time(class.worst_window_p99_ms)]
             });
         table(f, ["class", "timed", "p50", "p99", "worst 10 s p99"], classes)?;
+        let stages = STAGES.iter().filter_map(|&name| {
+            let times = self.stages.get(name.trim_start())?;
+            Some([
+                name.to_owned(),
+                time(Some(times.mean_ms)),
+                time(Some(times.p50_ms)),
+                time(Some(times.p99_ms)),
+            ])
+        });
+        table(f, ["stage", "mean", "p50", "p99"], stages)?;
         let steps = self.steps.iter().map(|step| {
             let (offered, delivered) = (count(step.offered_per_s), count(step.delivered_per_s));
             let memory = step.broker_rss_bytes.map_or("-".to_owned(), |bytes| BinaryBytes(bytes).to_string());

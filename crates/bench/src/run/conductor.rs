@@ -16,6 +16,7 @@ use crate::cluster::probe::Survey;
 use crate::cluster::secured;
 use crate::faults::{Director, Disturbance, Plan, availability, outside};
 use crate::machine::CoreSplit;
+use crate::measure::stages::{self, Stages};
 use crate::measure::{Meter, Tally, Usage};
 use crate::progress::Display;
 use crate::report::{Counters, Measurements};
@@ -63,17 +64,26 @@ impl Conductor<'_> {
         // Every part would get the same counters, and a thousand questions at once would show in the waits.
         let counted = if self.options.part.index == 0 { &addresses[..] } else { &[] };
         self.director.iter().for_each(Director::publish_faults);
-        let (readings, mut faults, availability) = thread::scope(|scope| {
+        let (readings, mut faults, availability, stages_by_second) = thread::scope(|scope| {
             let judge =
                 scenario.judges_availability.then(|| scope.spawn(|| availability::judge(stage, &schedule)));
             let observer = scope.spawn(|| outside::observe(stage, &schedule, self.disturbance, &addresses));
+            let timer =
+                scenario.stages_each_second.then(|| scope.spawn(|| time_stages(stage, &schedule, counted)));
             let faults = self.director.as_mut().map(|it| scope.spawn(|| it.run(&plan.of_nodes, &schedule)));
             let readings = watch(stage, &schedule, counted, meter, &mut self.display);
             self.display.show("healing", 0, 1, String::new());
             faults.map_or(Ok(()), |faults| faults.join().expect("the director does not panic"))?;
             let availability =
                 judge.map(|judge| judge.join().expect("the judge does not panic")).transpose()?;
-            anyhow::Ok((readings, observer.join().expect("the observer does not panic"), availability))
+            let stages =
+                timer.map(|timer| timer.join().expect("a survey does not panic")).unwrap_or_default();
+            anyhow::Ok((
+                readings,
+                observer.join().expect("the observer does not panic"),
+                availability,
+                stages,
+            ))
         })?;
         let unhealed = if self.director.is_none() { self.await_servers(&addresses) } else { None };
 
@@ -112,6 +122,8 @@ impl Conductor<'_> {
             tally,
             cold: None,
             counters: counters(&readings.first, &readings.last, &restarted),
+            stages: stages::between(&readings.first, &readings.last),
+            stages_by_second,
             usage: readings.usage,
             judgments: vec![],
             availability,
@@ -231,6 +243,17 @@ fn watch(
         show("measuring", second, stage.scenario.measure);
     }
     Readings { usage, first, last: Survey::take_of_members(nodes) }
+}
+
+/// The nodes' stages in each second of the measured time.
+fn time_stages(stage: &Stage, schedule: &Schedule, nodes: &[SocketAddr]) -> Vec<Stages> {
+    let survey_at = |second: u64| {
+        thread::sleep((schedule.start + SECOND * second as u32).since(stage.clock.now()));
+        Survey::take(nodes)
+    };
+    let mut last = survey_at(0);
+    let time_second = |second| stages::between(&std::mem::replace(&mut last, survey_at(second)), &last);
+    (1..=stage.scenario.measure.as_secs()).map(time_second).collect()
 }
 
 /// Adds up the nodes that answered at the end. One that was restarted counts from then.

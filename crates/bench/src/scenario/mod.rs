@@ -51,6 +51,10 @@ pub struct Scenario {
     /// So many consoles are open on node 1. With any, every node's metrics are scraped too.
     #[serde(default)]
     pub consoles: usize,
+    /// The series has the nodes' stages, which show what made a second slow (journal 4050). It is off because it asks every
+    /// node for its status each second, which is most of an idle node's work. Turn it on to trace a tail.
+    #[serde(default)]
+    pub stages_each_second: bool,
     /// Promises 11 and 12 are judged while the faults last, with one more client that probes every shard.
     #[serde(default)]
     /// Such judging found five defects (journal 257). It is off because the probes add load to a measurement,

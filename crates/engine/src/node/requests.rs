@@ -334,6 +334,11 @@ impl Node {
         self.driver_counters = counters;
     }
 
+    /// The driver's own timings, to be given out with the broker's.
+    pub fn set_stages(&mut self, stages: BTreeMap<String, runnel_proto::wire::Timing>) {
+        self.workers.local_mut().timings.stages = stages;
+    }
+
     /// Says how long the disk took to write and sync a batch.
     pub fn record_sync(&mut self, took: Duration) {
         self.workers.local_mut().timings.sync.get_or_insert_default().record(took, 1);

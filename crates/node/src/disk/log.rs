@@ -20,6 +20,9 @@ pub struct Synced {
     pub end: Address,
     /// The disk watermark that the batch carries.
     pub mark: Mark,
+    pub bytes: usize,
+    /// When it got its first append.
+    pub opened_at: Instant,
     pub began_at: Instant,
     pub ended_at: Instant,
 }
@@ -42,8 +45,8 @@ impl LogThread {
         let log = Arc::clone(&queue);
         spawn(scope, "log", move || {
             let mut written = None;
-            while let Some(mut batch) = log.next_batch(written) {
-                let began_at = Instant::now();
+            while let Some((mut batch, opened_at)) = log.next_batch(written) {
+                let (began_at, bytes) = (Instant::now(), batch.bytes());
                 let (end, mark) = match writer.write(&mut batch) {
                     Ok(Done::Synced(end, mark)) => (end, mark),
                     Ok(_) => unreachable!("the writer reports only syncs"),
@@ -52,7 +55,7 @@ impl LogThread {
                 };
                 let ended_at = Instant::now();
                 writer.record_duration(ended_at - began_at);
-                synced(Ok(Synced { end, mark, began_at, ended_at }));
+                synced(Ok(Synced { end, mark, bytes, opened_at, began_at, ended_at }));
                 background.count_sync(ended_at - began_at);
                 bells.ring();
                 written = Some(batch);

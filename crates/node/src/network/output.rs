@@ -3,6 +3,8 @@
 //! Frames for another node are written at once, by whichever worker has made them, since a commit waits for each. A client's
 //! frames go to the worker that has its socket, so that one write carries those of all workers.
 
+use std::time::Instant;
+
 use runnel_cluster::peer::{Item, Kind, Lane};
 use runnel_model::ids::ConnectionId;
 use runnel_proto::wire::Empty;
@@ -10,6 +12,7 @@ use runnel_proto::{NodeId, frame};
 
 use super::connection::{Ending, Party, key_of};
 use super::{Broker, Network, Poller};
+use crate::stages::Stage;
 
 /// A client with this much output is written to without waiting for the interval, which would limit its bandwidth.
 const LARGE_WRITE_BYTES: usize = 64 << 10;
@@ -19,8 +22,9 @@ const USUAL_PARTS: usize = 48;
 const USUAL_STAGED_BYTES: usize = 2_560;
 
 /// One step's output for the clients of one worker. Most clients get only a message or two, so they share a buffer.
-#[derive(Default)]
 pub struct ClientOutput {
+    /// When the shards began the step that made it.
+    made_at: Instant,
     bytes: Vec<u8>,
     parts: Vec<Part>,
 }
@@ -32,6 +36,10 @@ struct Part {
 }
 
 impl ClientOutput {
+    pub fn new(made_at: Instant) -> ClientOutput {
+        ClientOutput { made_at, bytes: Vec::new(), parts: Vec::new() }
+    }
+
     pub fn push(&mut self, to: ConnectionId, frames: &[u8], is_last: bool) {
         if self.is_empty() {
             self.bytes.reserve(USUAL_OUTPUT_BYTES);
@@ -65,6 +73,7 @@ impl Network {
 impl Poller {
     /// Gives each client its part. That of a client which has gone, or has had its last words, is dropped.
     pub fn stage(&mut self, output: &ClientOutput, network: &Network) {
+        self.unwritten.push((output.made_at, output.bytes()));
         let mut rest = &output.bytes[..];
         for &Part { to, length, is_last } in &output.parts {
             let frames = rest.split_off(..length).expect("the parts add up to the buffer");
@@ -114,6 +123,12 @@ impl Poller {
             }
         }
         self.to_write.extend(keys);
+        if is_over {
+            let halfway = self.pass_began_at + self.pass_began_at.elapsed() / 2;
+            for (made_at, bytes) in self.unwritten.drain(..) {
+                self.stages.record(Stage::Output, halfway.saturating_duration_since(made_at), bytes);
+            }
+        }
     }
 
     /// Sends [`Kind::Alive`] to every node that has a link.

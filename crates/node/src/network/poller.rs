@@ -24,6 +24,7 @@ use super::frames::Postponed;
 use super::{Broker, Network, READ_BYTES};
 use crate::limits::Share;
 use crate::overload::{Overload, Senders};
+use crate::stages::{Stage, Stages};
 use crate::time_slice::TimeSlice;
 use crate::uptime::StepClock;
 
@@ -54,6 +55,9 @@ pub struct Poller {
     client_events: Option<Events>,
     pub(super) client_interval: Duration,
     clients_due_at: Instant,
+    /// When the present pass over the clients began, and the one before it.
+    pub(super) pass_began_at: Instant,
+    previous_pass_began_at: Instant,
     /// Connections that may have bytes to read. One that has been closed or moved since is skipped.
     clients_to_read: VecDeque<(usize, Instant)>,
     /// The sum of the waits of those that have been read since the last report, and their number.
@@ -75,6 +79,9 @@ pub struct Poller {
     /// The clients' interval has ended, and some of them have yet to be written to.
     pub(super) is_write_due: bool,
     pub(super) for_control: ForControl,
+    /// When each piece of the staged output was made, and its size.
+    pub(super) unwritten: Vec<(Instant, usize)>,
+    pub stages: Stages,
 }
 
 /// What a worker has found, and only the control step can act on.
@@ -96,6 +103,8 @@ impl Poller {
             client_events: None,
             client_interval: Duration::ZERO,
             clients_due_at: clock.now(),
+            pass_began_at: clock.now(),
+            previous_pass_began_at: clock.now(),
             clock,
             clients_to_read: VecDeque::new(),
             client_waits: Default::default(),
@@ -111,6 +120,8 @@ impl Poller {
             has_large_write: false,
             is_write_due: false,
             for_control: ForControl::default(),
+            unwritten: Vec::new(),
+            stages: Stages::default(),
         })
     }
 
@@ -173,6 +184,7 @@ impl Poller {
     /// The part of a control step in which the only worker reads its sockets.
     pub fn serve_alone(&mut self, events: &Events, network: &Network, broker: &mut Node) {
         self.clock = network.clock;
+        (self.previous_pass_began_at, self.pass_began_at) = (self.clock.now(), self.clock.now());
         self.handle_events(events, network, broker);
         self.read_nodes(network, broker);
         self.read_clients(network, broker, || false);
@@ -245,6 +257,7 @@ impl Poller {
             return;
         }
         self.clients_due_at = self.clock.next_multiple_of(self.client_interval);
+        self.previous_pass_began_at = std::mem::replace(&mut self.pass_began_at, now);
         self.is_write_due = true;
         // There is room for an event of every connection, so one call finds them all.
         let wanted = network.connections.len().next_power_of_two();
@@ -275,7 +288,11 @@ impl Poller {
             let (sum, count) = self.client_waits;
             self.client_waits = (sum + self.clock.now().saturating_duration_since(since), count + 1);
             broker.handle_behind(self.overload.after_wait(since, self.clock.now()));
-            total += self.read_from(key, READ_BYTES, network, broker).max(1);
+            let bytes = self.read_from(key, READ_BYTES, network, broker);
+            // Its bytes have arrived since the pass before the one that found them, at times that the socket does not tell.
+            let unnoticed = (self.pass_began_at - self.previous_pass_began_at) / 2;
+            self.stages.record(Stage::Socket, unnoticed + since.elapsed(), bytes);
+            total += bytes.max(1);
             if must_stop() || self.time_slice.is_over() {
                 break;
             }

@@ -17,6 +17,7 @@ mod syncs;
 mod worker;
 
 use std::sync::{self, Arc};
+use std::time::Instant;
 
 use crossbeam_channel::Receiver;
 use parking_lot::RwLock;
@@ -38,8 +39,9 @@ pub type Paused = pause::Paused<Shared, WorkerThread>;
 
 /// What one worker posts to another.
 pub enum Letter {
-    /// With what counts the disk's results among it, which stay counted until their worker has taken them.
-    ForShards(Mail, Option<Arc<[Counted]>>),
+    /// With what counts the disk's results among it, which stay counted until their worker has taken them,
+    /// and with the time at which it was posted.
+    ForShards(Mail, Option<Arc<[Counted]>>, Instant),
     ForClients(ClientOutput),
 }
 

@@ -20,6 +20,7 @@ use super::{Letter, Pausable, Shared, Urgency, policy};
 use crate::disk::Disk;
 use crate::network::{ClientOutput, Lent, Poller};
 use crate::pace::{CoreShares, Pace};
+use crate::stages::Stage;
 use crate::untaken::Counted;
 
 const LENT: &str = "each of several threads has a worker between control steps";
@@ -104,6 +105,8 @@ impl WorkerThread {
         let now = Instant::now();
         let core_wait = (now - std::mem::replace(&mut self.counted_at, now)).mul_f64(pace.shares().waited);
         disk.background.count_step(took, self.poller.oldest_client_wait(), core_wait);
+        // A long step holds up more messages.
+        self.poller.stages.record(Stage::Step, took, took.as_nanos() as usize);
         self.busy += took;
         self.steps += 1;
         self.shares = pace.shares();
@@ -149,7 +152,10 @@ impl WorkerThread {
         let worker = self.worker.as_mut().expect(LENT);
         for letter in shared.mailboxes[self.index].take() {
             match letter {
-                Letter::ForShards(mail, _counted) => worker.handle_mail(mail),
+                Letter::ForShards(mail, _counted, posted_at) => {
+                    self.poller.stages.record(Stage::Mailbox, posted_at.elapsed(), mail.bytes());
+                    worker.handle_mail(mail);
+                }
                 Letter::ForClients(output) => self.poller.stage(&output, &shared.network),
             }
         }
@@ -213,7 +219,7 @@ fn has_room(shared: &Shared) -> bool {
 fn post_mail(worker: &mut Worker, counted: Option<Arc<[Counted]>>, shared: &Shared) {
     while let Some((to, mail)) = worker.poll_mail() {
         let bytes = mail.bytes();
-        shared.mailboxes[to].post(Letter::ForShards(mail, counted.clone()), bytes);
+        shared.mailboxes[to].post(Letter::ForShards(mail, counted.clone(), Instant::now()), bytes);
         shared.mailboxes[to].alert();
     }
 }
@@ -251,7 +257,8 @@ impl Driver<Worker> for WorkerDriver<'_> {
 
     fn write_to_clients(&mut self, worker: &mut Worker) {
         let Shared { broker, network, mailboxes, control_requests, .. } = self.shared;
-        let mut outputs = Vec::from_iter(mailboxes.iter().map(|_| ClientOutput::default()));
+        let mut outputs =
+            Vec::from_iter(mailboxes.iter().map(|_| ClientOutput::new(self.poller.clock.now())));
         while let Some((id, frames, is_last)) = worker.poll_client() {
             if let Some(writer) = network.writer_of(id) {
                 outputs[writer].push(id, &frames, is_last);

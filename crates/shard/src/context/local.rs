@@ -101,7 +101,7 @@ impl Local {
     pub fn take_counts(&mut self, other: &mut Local) {
         self.counters.add(&take(&mut other.counters));
         self.clients.forbidden += take(&mut other.clients.forbidden);
-        let Timings { acknowledgment, live_delivery, backlog_delivery, sync } = take(&mut other.timings);
+        let Timings { acknowledgment, live_delivery, backlog_delivery, sync, .. } = take(&mut other.timings);
         for (sum, part) in [
             (&mut self.timings.acknowledgment, acknowledgment),
             (&mut self.timings.live_delivery, live_delivery),

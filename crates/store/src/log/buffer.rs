@@ -47,6 +47,12 @@ pub struct Batch {
     pub(super) entries: Vec<(EntryHeader, Range<usize>)>,
 }
 
+impl Batch {
+    pub fn bytes(&self) -> usize {
+        self.bytes.len()
+    }
+}
+
 impl LogBuffer {
     pub(crate) fn new(segment: SegmentId, number: u64, segment_bytes: u32) -> LogBuffer {
         LogBuffer {

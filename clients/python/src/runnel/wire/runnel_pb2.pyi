@@ -1141,16 +1141,25 @@ class TopicCensus(_message.Message):
     def __init__(self, topic: _Optional[str] = ..., channels: _Optional[int] = ..., unread_channels: _Optional[int] = ..., unread_bytes: _Optional[int] = ..., suspended_channels: _Optional[int] = ..., parked_channels: _Optional[int] = ..., crash_looping_channels: _Optional[int] = ..., oldest_unread_age: _Optional[int] = ..., is_incomplete: bool = ...) -> None: ...
 
 class Timings(_message.Message):
-    __slots__ = ("acknowledgment", "live_delivery", "backlog_delivery", "sync")
+    __slots__ = ("acknowledgment", "live_delivery", "backlog_delivery", "sync", "stages")
+    class StagesEntry(_message.Message):
+        __slots__ = ("key", "value")
+        KEY_FIELD_NUMBER: _ClassVar[int]
+        VALUE_FIELD_NUMBER: _ClassVar[int]
+        key: str
+        value: Timing
+        def __init__(self, key: _Optional[str] = ..., value: _Optional[_Union[Timing, _Mapping]] = ...) -> None: ...
     ACKNOWLEDGMENT_FIELD_NUMBER: _ClassVar[int]
     LIVE_DELIVERY_FIELD_NUMBER: _ClassVar[int]
     BACKLOG_DELIVERY_FIELD_NUMBER: _ClassVar[int]
     SYNC_FIELD_NUMBER: _ClassVar[int]
+    STAGES_FIELD_NUMBER: _ClassVar[int]
     acknowledgment: Timing
     live_delivery: Timing
     backlog_delivery: Timing
     sync: Timing
-    def __init__(self, acknowledgment: _Optional[_Union[Timing, _Mapping]] = ..., live_delivery: _Optional[_Union[Timing, _Mapping]] = ..., backlog_delivery: _Optional[_Union[Timing, _Mapping]] = ..., sync: _Optional[_Union[Timing, _Mapping]] = ...) -> None: ...
+    stages: _containers.MessageMap[str, Timing]
+    def __init__(self, acknowledgment: _Optional[_Union[Timing, _Mapping]] = ..., live_delivery: _Optional[_Union[Timing, _Mapping]] = ..., backlog_delivery: _Optional[_Union[Timing, _Mapping]] = ..., sync: _Optional[_Union[Timing, _Mapping]] = ..., stages: _Optional[_Mapping[str, Timing]] = ...) -> None: ...
 
 class Timing(_message.Message):
     __slots__ = ("counts", "micros")
