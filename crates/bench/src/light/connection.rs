@@ -50,7 +50,10 @@ impl Connection {
 
     /// Adds a request to those that the next [`Self::flush`] writes.
     pub fn push(&mut self, request: request::Kind) {
-        self.requests.push(&Request { kind: Some(request) });
+        match request {
+            request::Kind::Call(call) => self.requests.push_call(&call),
+            other => self.requests.push(&Request { kind: Some(other) }),
+        }
     }
 
     /// Writes as much as the socket takes.

@@ -11,6 +11,7 @@ use foldhash::HashMap;
 use runnel_check::Promise;
 use runnel_client::protocol::CallId;
 use runnel_client::protocol::throttle::Pressure;
+use runnel_proto::frame::{PlainDelivery, PlainEvent};
 use runnel_proto::limits::{DEFAULT_WINDOW, window_cost};
 use runnel_proto::wire::{
     self, Answer, Delivery, Empty, Event, Interrupt, Invite, answer, call, event, request,
@@ -254,7 +255,10 @@ impl Worker {
             let is_sound = self.routing.fill(link, self.stage.clock.now());
             self.now = self.stage.clock.now();
             while let Some(frame) = self.routing.next_frame(link)? {
-                for event in frame::items::<Event>(frame) {
+                let mut events = frame::items::<Event>(frame.clone());
+                loop {
+                    events.pass_plain(|event| self.on_plain_event(link, event, &frame));
+                    let Some(event) = events.next() else { break };
                     if let Some(event) = event?.kind {
                         self.on_event(link, event)?;
                     }
@@ -406,6 +410,26 @@ impl Worker {
             }),
             Call::Release => unreachable!("a release has no channel"),
         });
+    }
+
+    fn on_plain_event(&mut self, link: LinkId, event: PlainEvent, frame: &Bytes) {
+        let (PlainEvent::Sent { shard, .. } | PlainEvent::Delivery(PlainDelivery { shard, .. })) = event;
+        let Some(session) = self.routing.open_session(link, shard.0) else { return };
+        match event {
+            PlainEvent::Sent { number, position, .. } => self.on_answer(
+                session,
+                Answer { shard: shard.0, number, kind: Some(answer::Kind::Sent(position)) },
+            ),
+            PlainEvent::Delivery(PlainDelivery { token, position, time, body, .. }) => {
+                let message = wire::Message {
+                    position: Some(position),
+                    time,
+                    body: frame.slice_ref(body),
+                    headers: vec![],
+                };
+                self.on_delivery(session, Delivery { shard: shard.0, token: token.0, message: Some(message) })
+            }
+        }
     }
 
     fn on_event(&mut self, link: LinkId, event: event::Kind) -> Result<()> {
