@@ -18,6 +18,7 @@ mod format2;
 mod index;
 mod kept;
 mod keys;
+pub mod knobs;
 mod ledger;
 mod lineage;
 mod listing;

@@ -88,6 +88,7 @@ impl WorkerThread {
         self.post_mail(shared);
         self.ask_for_news(shared);
         self.alarm_at = self.next_step_at(shared);
+        runnel_store::knobs::note("step", began);
         self.count_step(began.elapsed(), pace, &shared.disk);
         if shared.control_requests.end_step(self.index) {
             shared.control_requests.ask(Urgency::AtOnce);
@@ -98,6 +99,7 @@ impl WorkerThread {
 
     /// The least time between two of its steps, if it is one of several.
     pub fn spacing(&self, shared: &Shared) -> Duration {
+        if let Some(it) = runnel_store::knobs::get("sp") { return Duration::from_micros(it); }
         policy::step_spacing(self.poller.client_interval(), shared.mailboxes.len())
     }
 
