@@ -140,6 +140,7 @@ pub fn run(
     let damage = damage_watch.damage.clone();
     let avoids_old_tables = damage.avoids(Work::Merging);
     let options = Options { clock: process_age, give_way, avoids_old_tables, ..Options::default() };
+    let options = Options { segment_bytes: (runnel_store::knobs::get("seg").unwrap_or(32) as u32) << 20, ..options };
     let Opened { store, buffer, writer, recovered } = folder.open(options)?;
     let mut limits = runnel_model::config::Config::default();
     limits.cache_bytes = config.cache_bytes.unwrap_or(limits.cache_bytes);
@@ -148,6 +149,7 @@ pub fn run(
     limits.move_bytes_per_second = config.move_rate.unwrap_or(limits.move_bytes_per_second);
     (limits.needs_tokens, limits.per_connection) = (config.token_keys.is_some(), config.per_connection);
     limits.newest_format = config.newest_format();
+    limits.checkpoint_bytes = runnel_store::knobs::get("ckpt").unwrap_or(128) << 20;
     limits.http_address = config.http_address.clone();
     let places = folder.places();
     (limits.place, limits.first_place) = (places.present, places.first);
@@ -355,6 +357,7 @@ impl Engine<'_, '_> {
         let ended = Instant::now();
         if had_several {
             self.budget.spend(ended);
+            runnel_store::knobs::note("pause", began);
             self.pauses += 1;
             self.time_paused += ended - began;
             self.stages.record(Stage::Pause, ended - began, 1);

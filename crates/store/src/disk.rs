@@ -12,6 +12,7 @@ use std::sync::Arc;
 
 use rustix::process::{Resource, getrlimit};
 
+use crate::knobs::timed;
 use crate::reserve::Reserve;
 
 /// The unit that a crash does not tear.
@@ -58,6 +59,8 @@ pub trait File: Send + Sync {
     fn try_write_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
         self.write_at(bytes, offset)
     }
+    /// A trial.
+    fn write_direct(&self, bytes: &[u8], offset: u64) -> io::Result<()> { self.write_at(bytes, offset) }
     /// Cuts the file short, or lengthens it by zeros that take no room until they are written.
     fn set_length(&self, length: u64) -> io::Result<()>;
     /// Makes the contents and the length durable.
@@ -81,7 +84,7 @@ struct PatientFile(fs::File, Arc<Reserve>);
 
 /// Makes a real folder's names durable.
 pub fn sync_directory(path: &Path) -> io::Result<()> {
-    fs::File::open(path)?.sync_all()
+    timed("syncdir", || fs::File::open(path)?.sync_all())
 }
 
 /// Options for reading and writing a real file that, if it is created, only this user can open.
@@ -125,11 +128,11 @@ impl Disk for Directory {
     }
 
     fn rename(&self, from: &str, to: &str) -> io::Result<()> {
-        self.1.retry(|| fs::rename(self.0.join(from), self.0.join(to)))
+        timed("rename", || self.1.retry(|| fs::rename(self.0.join(from), self.0.join(to))))
     }
 
     fn remove(&self, name: &str) -> io::Result<()> {
-        fs::remove_file(self.0.join(name))
+        timed("remove", || fs::remove_file(self.0.join(name)))
     }
 
     fn sync_names(&self) -> io::Result<()> {
@@ -159,6 +162,12 @@ impl Disk for Directory {
 }
 
 impl File for PatientFile {
+    fn write_direct(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
+        rustix::fs::fcntl_setfl(&self.0, rustix::fs::OFlags::DIRECT)?;
+        let result = timed("dwrite", || self.0.write_all_at(bytes, offset));
+        rustix::fs::fcntl_setfl(&self.0, rustix::fs::OFlags::empty())?;
+        result
+    }
     fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
         self.0.read_exact_at(buffer, offset)
     }
@@ -170,7 +179,7 @@ impl File for PatientFile {
     }
 
     fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
-        self.1.retry(|| self.0.write_all_at(bytes, offset))
+        timed("write", || self.1.retry(|| self.0.write_all_at(bytes, offset)))
     }
 
     fn try_write_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
@@ -178,7 +187,7 @@ impl File for PatientFile {
     }
 
     fn set_length(&self, length: u64) -> io::Result<()> {
-        self.1.retry(|| self.0.set_len(length))
+        timed("setlen", || self.1.retry(|| self.0.set_len(length)))
     }
 
     #[cfg(target_os = "linux")]
@@ -189,12 +198,12 @@ impl File for PatientFile {
     }
 
     fn sync(&self) -> io::Result<()> {
-        self.0.sync_data()
+        timed("sync", || self.0.sync_data())
     }
 
     #[cfg(target_os = "linux")]
     fn uncache_from(&self, offset: u64) {
-        let _ = rustix::fs::fadvise(&self.0, offset, None, rustix::fs::Advice::DontNeed);
+        let _ = timed("uncache", || rustix::fs::fadvise(&self.0, offset, None, rustix::fs::Advice::DontNeed));
     }
 
     fn length(&self) -> io::Result<u64> {

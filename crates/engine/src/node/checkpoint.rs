@@ -128,8 +128,10 @@ impl Node {
         let age = config.checkpoint_age * percent / 100 / if wants_room { 10 } else { 1 };
         // The first comes at once: a shard can't be given to another node before it has had one.
         let is_old = self.now >= began_at + age || began == Address(0);
+        let spacing = Duration::from_millis(runnel_model::knobs::get("cs").unwrap_or(0));
+        let times = if self.now < began_at + spacing * percent / 100 { 4 } else { 1 };
         self.checkpoints.work_since(tally, &self.workers.local().counters)
-            >= config.checkpoint_bytes * u64::from(percent) / 100
+            >= times * config.checkpoint_bytes * u64::from(percent) / 100
             || self.is_checkpoint_wanted
             || self.workers.quotas().room.is_running_out()
             || self.workers.quotas().room.is_debt_large()

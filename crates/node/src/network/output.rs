@@ -104,6 +104,9 @@ impl Poller {
         broker: &mut impl Broker,
         must_stop: impl Fn() -> bool,
     ) {
+        if runnel_model::knobs::on("sl") && self.is_write_due && !self.has_large_write && must_stop() {
+            return;
+        }
         let is_over = std::mem::take(&mut self.is_write_due);
         if !std::mem::take(&mut self.has_large_write) && !is_over {
             return;
@@ -123,7 +126,7 @@ impl Poller {
             }
         }
         self.to_write.extend(keys);
-        if is_over {
+        if is_over && !self.is_write_due {
             let halfway = self.pass_began_at + self.pass_began_at.elapsed() / 2;
             for (made_at, bytes) in self.unwritten.drain(..) {
                 self.stages.record(Stage::Output, halfway.saturating_duration_since(made_at), bytes);

@@ -142,7 +142,7 @@ impl Lsm {
             || tables().count() >= MERGE_AT_TINY_TABLES;
         // The newest tables repeat each other's keys, so on a nearly full disk an early merge gives room back.
         let allowance = lsm_room::allowance(&self.path)?;
-        let is_large = before.l0().size() >= LEVEL_ONE_BYTES.min(allowance / 2);
+        let is_large = before.l0().size() >= crate::knobs::get("ml").map_or(LEVEL_ONE_BYTES, |it| it << 20).min(allowance / 2);
         // Once a burst is over, what it has left would otherwise keep such a disk nearly full for minutes.
         let (tiny, from_burst): (Vec<u64>, Vec<u64>) =
             tables().map(|table| table.metadata.file_size).partition(|&bytes| bytes < TINY_BYTES);
@@ -235,7 +235,7 @@ impl Lsm {
         let first = self.tree.next_table_id();
         self.published.lock().retain(|&id| id >= first);
         self.next_filter.prepare(&self.path, &self.tree, filter, gatherer)?;
-        let result = guarded(run);
+        let result = crate::knobs::timed("MERGE", || guarded(run));
         self.next_filter.replace(None);
         let error = match result {
             Err(Error::Io(error)) if is_out_of_room(&error) => error,
@@ -265,7 +265,8 @@ impl Index for Lsm {
         let _ingesting = self.ingesting.lock();
         let mut table = None;
         // A write or a sync that fails must stop the node.
-        let result = guarded_with(Error::Io, || {
+        let began = std::time::Instant::now();
+let result = guarded_with(Error::Io, || {
             if self.tree.current_version().l0().run_count() >= MAX_RUNS {
                 let why = "the index can take no more until there is room to merge it";
                 return Err(io::Error::other(why).into());
@@ -284,6 +285,7 @@ impl Index for Lsm {
             }
             ingestion.finish()
         });
+        crate::knobs::note("ingest", began);
         if let Err(Error::Io(error)) = &result
             && is_out_of_room(error)
         {

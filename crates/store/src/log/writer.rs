@@ -82,6 +82,7 @@ pub struct LogWriter {
     last_written_bytes: usize,
     average_batch_bytes: usize,
     are_syncs_slow: bool,
+ tail: Vec<u8>, staging: Vec<u8>, is_direct: bool,
 }
 
 impl LogWriter {
@@ -100,7 +101,7 @@ impl LogWriter {
             length,
             last_written_bytes: 0,
             average_batch_bytes: 0,
-            are_syncs_slow: false,
+            are_syncs_slow: false, tail: vec![], staging: vec![], is_direct: false,
         }
     }
 
@@ -113,7 +114,7 @@ impl LogWriter {
 
     /// How long after the beginning of the last write the next batch should be sealed, at the earliest.
     pub fn shortest_interval(&self) -> Duration {
-        if self.is_frugal() { FRUGAL_INTERVAL } else { Duration::ZERO }
+        if self.is_frugal() { crate::knobs::get("a").map_or(FRUGAL_INTERVAL, Duration::from_micros) } else { Duration::ZERO }
     }
 
     /// Tells the writer how long the last [`LogWriter::write`] took.
@@ -150,14 +151,22 @@ impl LogWriter {
             self.make_way(&*file, offset + batch_bytes + SECTOR_BYTES)?;
             self.store(&*file, address, bytes)?;
             // Zeros in place of this batch could also pass for a tear in the filler behind the last one.
-            if is_beyond_filler || self.was_beyond_filler {
+            if self.is_direct {
+                if self.old.has_zeros_in(offset..offset + batch_bytes, self.secret) {
+                    let mut page = vec![0; PAGE_BYTES - self.tail.len()];
+                    self.secret.fill(&mut page, end);
+                    page[..SECTOR_BYTES].copy_from_slice(&self.secret.receipt(end));
+                    self.direct(&*file, &page, offset + batch_bytes)?;
+                    file.sync()?;
+                }
+            } else if is_beyond_filler || self.was_beyond_filler {
                 write_receipt(&*file, end, self.secret)?;
                 if self.old.has_zeros_in(offset..offset + batch_bytes, self.secret) {
                     file.sync()?;
                 }
             }
         } else {
-            self.begin_segment(address, bytes)?;
+            crate::knobs::timed("ROLL", || self.begin_segment(address, bytes))?;
             // A quiet log can afford to read its files again. The first segment of a run follows one that it has not hashed.
             if let Some((end, hashes)) = self.end.zip(closing.filter(|it| !it.0.is_empty()))
                 && self.parts.throughput.is_busy()
@@ -211,7 +220,12 @@ impl LogWriter {
         let written_end = needed_end.next_multiple_of(PAGE_BYTES).min(self.segment_end()).max(needed_end);
         batch.resize(written_end - offset, 0);
         self.secret.fill(&mut batch[length..], segment.at(end as u32));
-        file.write_at(batch, offset as u64)?;
+        self.is_direct = crate::knobs::on("direct") && written_end % PAGE_BYTES == 0 && self.parts.throughput.is_busy();
+        if offset == 0 { self.tail.clear(); }
+        if self.is_direct { self.direct(file, batch, offset)?; } else { file.write_at(batch, offset as u64)?; }
+        let keep = end % PAGE_BYTES;
+        if keep <= length { self.tail.clear(); }
+        self.tail.extend_from_slice(&batch[length.saturating_sub(keep)..length]);
 
         let filled_to = self.filled_to.max(written_end);
         let wanted = self.filler_wanted(length, filled_to - end);
@@ -230,6 +244,17 @@ impl LogWriter {
         self.filled_to = filled_to + added;
         self.last_written_bytes += added;
         Ok(())
+    }
+
+    fn direct(&mut self, file: &dyn File, bytes: &[u8], offset: usize) -> io::Result<()> {
+        let (head, all) = (self.tail.len(), self.tail.len() + bytes.len());
+        assert_eq!(head, offset % PAGE_BYTES);
+        self.staging.resize(self.staging.len().max(all + (4 << 20)), 0);
+        let at = self.staging.as_ptr().align_offset(2 << 20);
+        let staged = &mut self.staging[at..at + all];
+        staged[..head].copy_from_slice(&self.tail);
+        staged[head..].copy_from_slice(bytes);
+        file.write_direct(staged, (offset - head) as u64)
     }
 
     /// How much filler to add with a batch of `length` bytes, which leaves `left` of it.
