@@ -143,7 +143,7 @@ pub fn run(
         clock: process_age,
         give_way,
         avoids_old_tables,
-        allows_long_segments: true,
+        tunes_for_peaks: true,
         ..Options::default()
     };
     let Opened { store, buffer, writer, recovered } = folder.open(options)?;

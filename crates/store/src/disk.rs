@@ -16,6 +16,8 @@ use crate::reserve::Reserve;
 
 /// The unit that a crash does not tear.
 pub const SECTOR_BYTES: usize = 512;
+/// The unit of the page cache, and of writes that bypass it.
+pub const PAGE_BYTES: usize = 4_096;
 
 /// One flat folder.
 pub trait Disk: Send + Sync {
@@ -56,6 +58,11 @@ pub trait File: Send + Sync {
     fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<()>;
     /// Like [`File::write_at`], but fails at once on a full disk, and does not release the reserve.
     fn try_write_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
+        self.write_at(bytes, offset)
+    }
+    /// Like [`File::write_at`], but past the page cache. The offset, the length and the memory must be aligned to pages, and no
+    /// other thread may use this handle meanwhile. The write still needs a [`File::sync`].
+    fn write_direct(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
         self.write_at(bytes, offset)
     }
     /// Cuts the file short, or lengthens it by zeros that take no room until they are written.
@@ -175,6 +182,19 @@ impl File for PatientFile {
 
     fn try_write_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
         self.0.write_all_at(bytes, offset)
+    }
+
+    #[cfg(target_os = "linux")]
+    fn write_direct(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
+        use rustix::fs::{OFlags, fcntl_setfl};
+        let set_flags = |flags| fcntl_setfl(&self.0, flags).map_err(io::Error::from);
+        let written = set_flags(OFlags::DIRECT).and_then(|()| self.write_at(bytes, offset));
+        set_flags(OFlags::empty())?;
+        match written {
+            // The file system has no direct writes, or has larger blocks.
+            Err(error) if error.kind() == io::ErrorKind::InvalidInput => self.write_at(bytes, offset),
+            written => written,
+        }
     }
 
     fn set_length(&self, length: u64) -> io::Result<()> {

@@ -7,9 +7,9 @@ use std::time::Duration;
 pub struct Options {
     /// A segment ends at about this size. A batch is never split, so the last one may overrun it.
     pub segment_bytes: u32,
-    /// A very busy log with ample room may make longer ones. Nodes allow that. The default
-    /// does not, since by a clock that stands still every log is very busy.
-    pub allows_long_segments: bool,
+    /// A very busy log bypasses the page cache, and makes longer segments if it has ample room. Nodes turn this on (journals
+    /// 4051 and 4052). It is off by default, since by a clock that stands still every log is very busy.
+    pub tunes_for_peaks: bool,
     /// A transfer's chunk ends once it holds this much, so it is larger by at most one item.
     pub chunk_bytes: usize,
     /// A monotonic clock, by which a chunk ends and a read pauses once it has taken long. The default stands still, so that a
@@ -37,7 +37,7 @@ impl Default for Options {
     fn default() -> Options {
         Options {
             segment_bytes: 32 << 20,
-            allows_long_segments: false,
+            tunes_for_peaks: false,
             chunk_bytes: 1 << 20,
             clock: Duration::default,
             give_way: || {},

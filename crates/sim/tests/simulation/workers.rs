@@ -103,6 +103,21 @@ fn a_busy_node_spaces_its_checkpoints_out_and_loses_nothing_in_a_loss_of_power()
 }
 
 #[test]
+fn logs_that_are_tuned_for_a_peak_lose_nothing_in_losses_of_power() {
+    play_with_workers(
+        |setup| (setup.options.segment_bytes, setup.options.tunes_for_peaks) = (16 << 10, true),
+        |world, client, channels| {
+            for _ in 0..3 {
+                (0..50).for_each(|_| send_to_each(world, client, channels));
+                [A, B, C].into_iter().for_each(|node| world.cut_power(node));
+                [A, B, C].into_iter().for_each(|node| world.start(node));
+                world.run_for(seconds(3));
+            }
+        },
+    );
+}
+
+#[test]
 fn no_worker_confirms_a_sync_once_the_witnesses_have_stopped_recording() {
     play_on(
         |seed| Setup { max_workers: 4, ..Setup::plain(5, seed) },

@@ -4,6 +4,7 @@
 //! with one write and one sync. A batch lies in one segment, and after a crash is there whole or not at all.
 
 mod buffer;
+mod direct;
 mod frame;
 mod old_sectors;
 mod own_sums;

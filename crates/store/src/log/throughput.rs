@@ -20,6 +20,7 @@ const VERY_BUSY_FOR: Duration = Duration::from_secs(10);
 pub struct Throughput {
     clock: fn() -> Duration,
     busy_bytes: u64,
+    tunes_for_peaks: bool,
     state: Mutex<State>,
     segment_bytes: AtomicU32,
 }
@@ -38,6 +39,7 @@ impl Throughput {
         Throughput {
             clock: options.clock,
             busy_bytes,
+            tunes_for_peaks: options.tunes_for_peaks,
             state: Mutex::default(),
             segment_bytes: options.segment_bytes.into(),
         }
@@ -54,7 +56,7 @@ impl Throughput {
         if state.window_bytes >= self.busy_bytes {
             state.busy_until = state.window_end + WINDOW;
         }
-        if state.window_bytes >= VERY_BUSY_FACTOR * self.busy_bytes {
+        if self.tunes_for_peaks && state.window_bytes >= VERY_BUSY_FACTOR * self.busy_bytes {
             state.very_busy_until = now + VERY_BUSY_FOR;
         }
     }

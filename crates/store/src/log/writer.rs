@@ -7,7 +7,8 @@
 //! - Beyond the filler lie the file's [old sectors](OldSectors): zeros, or hashed ones if it has been recycled.
 //! - The file's durable length stays ahead of the log, so a file that ends too soon is damaged.
 //! - Damage can make zeros too. So once a batch beyond the filler is synced, a [receipt](Secret::receipt) is written
-//!   behind it. Where the file held zeros, that is synced too before the batch counts as durable.
+//!   behind it. Where the file held zeros, that is synced too before the batch counts as durable. Elsewhere a power cut
+//!   could take it anyway, and a batch that has [bypassed the page cache](DirectWriter) gets none.
 //!
 //! Any other batch takes one sync, with two exceptions. One that is far larger than those before it may have to sync the file's
 //! length first. And a segment's first batch is synced before the file gets its name, after which the filler is cut off
@@ -25,16 +26,16 @@ use runnel_model::message::Address;
 use runnel_model::storage::Done;
 
 use super::buffer::Batch;
+use super::direct::DirectWriter;
 use super::frame::{self, HEADER_BYTES, Header, Secret};
 use super::{EMPTY_LOG, OldSectors};
-use crate::disk::{Disk, File, SECTOR_BYTES};
+use crate::disk::{Disk, File, PAGE_BYTES, SECTOR_BYTES};
 use crate::error::Error;
 use crate::folder::if_present;
 use crate::parts::Parts;
 use crate::reserve::is_out_of_room;
 use crate::segments::{SegmentId, offset_of};
 
-const PAGE_BYTES: usize = 4096;
 /// How much filler is added at a time. More would make that one sync noticeably slow.
 const REFILL_BYTES: usize = 512 << 10;
 /// Filler is added when less than this is left.
@@ -82,6 +83,7 @@ pub struct LogWriter {
     last_written_bytes: usize,
     average_batch_bytes: usize,
     are_syncs_slow: bool,
+    direct: DirectWriter,
 }
 
 impl LogWriter {
@@ -101,6 +103,7 @@ impl LogWriter {
             last_written_bytes: 0,
             average_batch_bytes: 0,
             are_syncs_slow: false,
+            direct: DirectWriter::default(),
         }
     }
 
@@ -148,11 +151,19 @@ impl LogWriter {
         self.written.put(&bytes[..SECTOR_BYTES], offset, self.secret);
         if let Some(file) = file {
             self.make_way(&*file, offset + batch_bytes + SECTOR_BYTES)?;
-            self.store(&*file, address, bytes)?;
+            let was_direct = self.store(&*file, address, bytes)?;
             // Zeros in place of this batch could also pass for a tear in the filler behind the last one.
             if is_beyond_filler || self.was_beyond_filler {
-                write_receipt(&*file, end, self.secret)?;
-                if self.old.has_zeros_in(offset..offset + batch_bytes, self.secret) {
+                let had_zeros = self.old.has_zeros_in(offset..offset + batch_bytes, self.secret);
+                if !was_direct {
+                    write_receipt(&*file, end, self.secret)?;
+                } else if had_zeros {
+                    // Through the page cache, the system would first have to read the receipt's page.
+                    let rest_of_page = &mut bytes[batch_bytes..];
+                    rest_of_page[..SECTOR_BYTES].copy_from_slice(&self.secret.receipt(end));
+                    self.direct.write(&*file, rest_of_page, offset + batch_bytes)?;
+                }
+                if had_zeros {
                     file.sync()?;
                 }
             }
@@ -202,16 +213,24 @@ impl LogWriter {
         Ok(())
     }
 
-    /// Writes a batch and syncs it, and sees to it that at least one sector of filler follows.
-    fn store(&mut self, file: &dyn File, address: Address, batch: &mut Vec<u8>) -> io::Result<()> {
+    /// Writes a batch and syncs it, and sees to it that at least one sector of filler follows. Says whether it has
+    /// bypassed the page cache, in which case `batch` now ends with filler, up to the end of a page.
+    fn store(&mut self, file: &dyn File, address: Address, batch: &mut Vec<u8>) -> io::Result<bool> {
         let (segment, offset, length) = (SegmentId::of(address), offset_of(address) as usize, batch.len());
         let end = offset + length;
-        let needed_end = if end < self.filled_to { end } else { end + SECTOR_BYTES };
+        let wants_direct = self.parts.throughput.is_very_busy() && self.parts.throughput.is_busy();
+        let needed_end = if end < self.filled_to && !wants_direct { end } else { end + SECTOR_BYTES };
         // To change part of a page that is not cached, the system would first have to read it.
         let written_end = needed_end.next_multiple_of(PAGE_BYTES).min(self.segment_end()).max(needed_end);
         batch.resize(written_end - offset, 0);
         self.secret.fill(&mut batch[length..], segment.at(end as u32));
-        file.write_at(batch, offset as u64)?;
+        let is_direct = wants_direct && written_end.is_multiple_of(PAGE_BYTES);
+        if is_direct {
+            self.direct.write(file, batch, offset)?;
+        } else {
+            file.write_at(batch, offset as u64)?;
+        }
+        self.direct.note_batch(&batch[..length], offset);
 
         let filled_to = self.filled_to.max(written_end);
         let wanted = self.filler_wanted(length, filled_to - end);
@@ -229,7 +248,7 @@ impl LogWriter {
         }
         self.filled_to = filled_to + added;
         self.last_written_bytes += added;
-        Ok(())
+        Ok(is_direct)
     }
 
     /// How much filler to add with a batch of `length` bytes, which leaves `left` of it.

@@ -164,9 +164,18 @@ fn no_other_user_can_reach_the_data_even_in_a_folder_that_was_restored_as_public
 
 #[test]
 fn real_files_hold_everything_while_background_threads_work_and_across_restarts() {
+    live_on_real_files(TINY);
+}
+
+#[test]
+fn so_do_those_of_a_very_busy_log_which_are_read_through_the_page_cache_and_written_past_it() {
+    live_on_real_files(runnel_store::Options { tunes_for_peaks: true, ..TINY });
+}
+
+fn live_on_real_files(options: runnel_store::Options) {
     let directory = tempfile::tempdir().unwrap();
     let (folder, random) = (Folder::lock(directory.path()).unwrap(), &mut random(0));
-    let mut rig = Rig::new(folder.open(TINY).unwrap(), IDLE, HISTORY);
+    let mut rig = Rig::new(folder.open(options).unwrap(), IDLE, HISTORY);
     for _ in 0..3 {
         let (store, finished) = (rig.store.clone(), AtomicBool::new(false));
         std::thread::scope(|scope| {
@@ -186,7 +195,7 @@ fn real_files_hold_everything_while_background_threads_work_and_across_restarts(
             lived.unwrap();
         });
         assert!(rig.counter("relocated_messages") > 0 && rig.counter("index_entries_dropped") > 0);
-        rig = rig.resume(folder.open(TINY).unwrap());
+        rig = rig.resume(folder.open(options).unwrap());
         rig.check();
     }
 }

@@ -7,7 +7,7 @@ use proptest::prelude::*;
 use runnel_model::message::Address;
 use runnel_model::storage::{Checkpoint, Done, EntryHeader, Job, Log, Logged, Mark};
 use runnel_store::memory::Drive;
-use runnel_store::{Error, Opened, Options};
+use runnel_store::{Error, Folder, Opened, Options};
 
 use crate::rig::{TINY, counter, random, run, tidy};
 
@@ -86,8 +86,35 @@ fn a_crash_at_any_change_loses_nothing_that_was_synced() {
 }
 
 #[test]
-fn nor_does_one_while_segments_grow_long() {
-    crash_at_every_change(Options { allows_long_segments: true, ..TINY });
+fn nor_does_one_while_the_log_is_very_busy() {
+    crash_at_every_change(PEAK);
+}
+
+#[test]
+fn a_real_file_has_all_that_a_very_busy_log_has_written_past_the_page_cache() {
+    let directory = tempfile::tempdir().unwrap();
+    let (folder, random) = (Folder::lock(directory.path()).unwrap(), &mut random(0));
+    let (options, mut written) = (Options { segment_bytes: 256 << 10, ..PEAK }, Written::default());
+    for _ in 0..2 {
+        let mut opened = folder.open(options).unwrap();
+        for batch in 0..60 {
+            // The largest batch takes two writes.
+            let (count, length) =
+                if batch == 40 { (70, 70_001) } else { (1, [20, 3_500, 70_001][random() as usize % 3]) };
+            let append = |_| {
+                let bytes = Vec::from_iter((0..length).map(|_| random() as u8));
+                (opened.buffer.append_entry(EntryHeader::default(), &bytes), bytes)
+            };
+            written.batches.push((0..count).map(append).collect());
+            written.synced += 1;
+            opened
+                .writer
+                .write(opened.buffer.seal(Mark { run: 1, writes: written.synced as u64 }).unwrap())
+                .unwrap();
+        }
+        drop(opened);
+        assert_eq!(written.check(&folder.open(options).unwrap()), written.synced);
+    }
 }
 
 #[test]
@@ -95,7 +122,7 @@ fn segments_are_long_only_while_the_log_is_very_busy_and_has_ample_room() {
     static SECONDS: AtomicU64 = AtomicU64::new(0);
     let clock = || Duration::from_secs(SECONDS.load(Relaxed));
     let (drive, mut written) = (Drive::new(0), Written::default());
-    let mut opened = drive.open(Options { allows_long_segments: true, clock, ..TINY }).unwrap();
+    let mut opened = drive.open(Options { tunes_for_peaks: true, clock, ..TINY }).unwrap();
     let mut longest_after = |seconds_per_batch| {
         let mut longest = 0;
         for round in 0..20 {
@@ -243,9 +270,10 @@ fn after_each_batch(options: Options, mut test: impl FnMut(&Drive, &Drive, &Writ
     assert_eq!(counter(&opened.store, "segments_from_spares") > 0, options.min_free_bytes < u64::MAX);
 }
 
-/// A busy log, a quiet one, and one that is short of room and so has next to no filler and no spares.
-const KINDS_OF_LOG: [Options; 3] =
-    [TINY, Options { clock: slow_clock, ..TINY }, Options { min_free_bytes: u64::MAX, ..TINY }];
+/// A busy log, a quiet one, one that is short of room and so has next to no filler and no spares, and a very busy one.
+const KINDS_OF_LOG: [Options; 4] =
+    [TINY, Options { clock: slow_clock, ..TINY }, Options { min_free_bytes: u64::MAX, ..TINY }, PEAK];
+const PEAK: Options = Options { tunes_for_peaks: true, ..TINY };
 
 #[test]
 fn no_harm_to_a_batch_passes_for_a_torn_tail_from_the_moment_that_it_is_reported_as_synced() {
@@ -375,10 +403,11 @@ fn a_new_log_survives_a_kill_at_any_change_and_then_a_power_cut_at_any_change_of
 
 #[test]
 fn kills_power_cuts_and_full_disks_in_any_order_are_never_damage_and_leave_the_end_guarded() {
-    for seed in 0..200 {
+    for seed in 0..300 {
         let (drive, mut written, random) = (Drive::new(seed), Written::default(), &mut random(seed));
+        let kind = if seed < 200 { TINY } else { PEAK };
         for _ in 0..8 {
-            let options = Options { min_free_bytes: [0, u64::MAX][random() as usize % 2], ..TINY };
+            let options = Options { min_free_bytes: [0, u64::MAX][random() as usize % 2], ..kind };
             // Several starts are cut short in a row, with no whole recovery between them.
             for _ in 0..4 {
                 let used: u64 = drive.used_bytes();

@@ -27,7 +27,7 @@ pub const IDLE: u64 = 20_000;
 pub const TINY: Options = Options {
     avoids_old_tables: false,
     segment_bytes: 8 << 10,
-    allows_long_segments: false,
+    tunes_for_peaks: false,
     chunk_bytes: 600,
     clock: Duration::default,
     index_cache_bytes: 1 << 20,
