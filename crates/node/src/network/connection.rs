@@ -115,6 +115,8 @@ pub(super) struct Connection {
     pub admission: Admission,
     /// When a worker last read some of its bytes, or its frame was admitted.
     pub read_at: Instant,
+    /// The beginning of the last pass over the clients in which it was written to.
+    pub written_in_pass: Option<Instant>,
     /// When the client was last told that an unfinished frame of its own is still arriving.
     pub progress_told_at: Instant,
     /// Of a frame that has been postponed.
@@ -154,6 +156,7 @@ impl Connection {
             half_sent_at: None,
             admission: Admission::NotNeeded,
             read_at: now,
+            written_in_pass: None,
             progress_told_at: now,
             rest: None,
             queued: false,

@@ -104,29 +104,35 @@ impl Poller {
         broker: &mut impl Broker,
         must_stop: impl Fn() -> bool,
     ) {
-        let is_over = std::mem::take(&mut self.is_write_due);
+        let is_over = !self.is_slice_over() && std::mem::take(&mut self.is_write_due);
         if !std::mem::take(&mut self.has_large_write) && !is_over {
             return;
         }
         let mut keys = std::mem::take(&mut self.to_write).into_iter();
         for key in keys.by_ref() {
             self.with(key, network, |poller, connection| {
-                if !is_over && connection.staged.len() < LARGE_WRITE_BYTES {
-                    poller.to_write.push(key);
+                let has_had_turn =
+                    poller.has_client_interval() && connection.written_in_pass == Some(poller.pass_began_at);
+                if (!is_over || has_had_turn) && connection.staged.len() < LARGE_WRITE_BYTES {
+                    poller.to_write.extend((!connection.staged.is_empty()).then_some(key));
                     return Ok(());
                 }
+                connection.written_in_pass = Some(poller.pass_began_at);
                 connection.flush(broker, &network.totals)
             });
-            if is_over && must_stop() {
+            if is_over && (must_stop() || self.is_slice_over()) {
                 self.is_write_due = true;
                 break;
             }
         }
         self.to_write.extend(keys);
-        if is_over {
+        if is_over && !self.is_write_due {
+            // A client that was written to when it was read, and has had more output since, is listed twice.
+            self.to_write.sort_unstable();
+            self.to_write.dedup();
             let halfway = self.pass_began_at + self.pass_began_at.elapsed() / 2;
-            for (made_at, bytes) in self.unwritten.drain(..) {
-                self.stages.record(Stage::Output, halfway.saturating_duration_since(made_at), bytes);
+            for (made_at, bytes) in self.unwritten.extract_if(.., |(made_at, _)| *made_at <= halfway) {
+                self.stages.record(Stage::Output, halfway - made_at, bytes);
             }
         }
     }

@@ -5,6 +5,7 @@
 //!
 //! A read or a write costs as much as several messages, however little it carries. So each of several workers serves its
 //! clients only once in an [interval](Network::set_client_interval), and their sockets do not wake it in between.
+//! That pass is done in [slices](PASS_SLICE), one in each step, since a commit waits for about five steps of other workers.
 
 use std::collections::VecDeque;
 use std::io::{self, ErrorKind};
@@ -35,6 +36,8 @@ pub(super) const LISTENER: Token = Token(usize::MAX - 1);
 
 /// How much a step reads from all clients together.
 const STEP_CLIENT_BYTES: usize = 512 << 10;
+/// How long a step spends on the pass over the clients, unless the last pass was unfinished when this one began (journal 4053).
+const PASS_SLICE: Duration = Duration::from_micros(300);
 /// How much a step reads from each other node.
 const STEP_NODE_BYTES: usize = 4 << 20;
 /// A client is not read from while it leaves this much unread. Deliveries stop long before.
@@ -59,6 +62,9 @@ pub struct Poller {
     /// When the present pass over the clients began, and the one before it.
     pub(super) pass_began_at: Instant,
     previous_pass_began_at: Instant,
+    is_pass_sliced: bool,
+    /// When this step's slice of the pass ends.
+    slice_ends_at: Option<Instant>,
     /// Connections that may have bytes to read. One that has been closed or moved since is skipped.
     clients_to_read: VecDeque<(usize, Instant)>,
     /// The sum of the waits of those that have been read since the last report, and their number.
@@ -108,6 +114,8 @@ impl Poller {
             clients_due_at: clock.now(),
             pass_began_at: clock.now(),
             previous_pass_began_at: clock.now(),
+            is_pass_sliced: false,
+            slice_ends_at: None,
             clock,
             clients_to_read: VecDeque::new(),
             client_waits: Default::default(),
@@ -187,7 +195,7 @@ impl Poller {
 
     /// The part of a control step in which the only worker reads its sockets.
     pub fn serve_alone(&mut self, events: &Events, network: &Network, broker: &mut Node) {
-        self.clock = network.clock;
+        (self.clock, self.slice_ends_at) = (network.clock, None);
         (self.previous_pass_began_at, self.pass_began_at) = (self.clock.now(), self.clock.now());
         self.handle_events(events, network, broker);
         self.read_nodes(network, broker);
@@ -254,12 +262,21 @@ impl Poller {
         }
     }
 
-    /// If the clients' interval is over, finds those that have sent something, and has this step write to all.
-    pub fn begin_client_pass(&mut self, network: &Network, broker: &mut impl Broker) {
-        let now = self.clock.now();
-        if !self.has_client_interval() || now < self.clients_due_at {
-            return;
+    /// If the clients' interval is over, finds those that have sent something, and has all written to. Call it in each step.
+    pub fn begin_slice(&mut self, network: &Network, broker: &mut impl Broker) {
+        if self.has_client_interval() && self.clock.now() >= self.clients_due_at {
+            self.begin_client_pass(network, broker);
         }
+        self.slice_ends_at = self.is_pass_sliced.then(|| Instant::now() + PASS_SLICE);
+    }
+
+    pub(super) fn is_slice_over(&self) -> bool {
+        self.slice_ends_at.is_some_and(|at| Instant::now() >= at)
+    }
+
+    fn begin_client_pass(&mut self, network: &Network, broker: &mut impl Broker) {
+        let now = self.clock.now();
+        self.is_pass_sliced = !self.is_write_due && self.clients_to_read.is_empty();
         self.clients_due_at = self.clock.next_multiple_of(self.client_interval);
         self.previous_pass_began_at = std::mem::replace(&mut self.pass_began_at, now);
         self.is_write_due = true;
@@ -297,7 +314,7 @@ impl Poller {
             let unnoticed = (self.pass_began_at - self.previous_pass_began_at) / 2;
             self.stages.record(Stage::Socket, unnoticed + since.elapsed(), bytes);
             total += bytes.max(1);
-            if must_stop() || self.time_slice.is_over() {
+            if must_stop() || self.is_slice_over() || self.time_slice.is_over() {
                 break;
             }
         }
@@ -320,6 +337,7 @@ impl Poller {
             if poller.is_write_due && !connection.staged.is_empty() {
                 // The write carries TCP's acknowledgment, and the read finds the socket in the processor's cache. If the
                 // write fails, the client's last calls must still be read.
+                connection.written_in_pass = Some(poller.pass_began_at);
                 let ending = connection.flush(broker, &network.totals).err();
                 poller.for_control.endings.extend(ending.map(|ending| (key, ending)));
             }

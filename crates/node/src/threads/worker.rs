@@ -1,7 +1,7 @@
 //! One step of one of several workers.
 //!
-//! 1. It reads its sockets, and posts what is for other workers' shards, one batch for each. If the clients' interval is
-//!    over, it also writes to each of them.
+//! 1. It reads its sockets, and posts what is for other workers' shards, one batch for each. During a pass over its
+//!    clients, it also writes to some of them.
 //! 2. It takes its own mail, and the news of syncs.
 //! 3. It advances its shards. They append to the shared log, and write to other nodes at once.
 //! 4. It posts its output for clients to the workers that have their sockets.
@@ -128,7 +128,7 @@ impl WorkerThread {
         self.poller.handle_events(events, network, broker);
         self.poller.read_nodes(network, broker);
         post_mail(broker.worker, None, shared);
-        self.poller.begin_client_pass(network, broker);
+        self.poller.begin_slice(network, broker);
         let must_stop = || shared.control_requests.is_pause_wanted(self.index);
         let mut all_counted = Vec::new();
         if has_room(shared) {
