@@ -122,6 +122,8 @@ When you add an entry, add one line for it to the list where it belongs.
 
 ## Latency and CPU
 
+- [4053](4053-the-pass-over-the-clients-in-slices.md) A worker serves its clients 0.3 ms at a time, so that commits wait for shorter steps.
+- [4052](4052-a-very-busy-log-bypasses-the-page-cache.md) A log of 96 MiB a second writes directly, since fresh page cache stalls a virtual machine.
 - [4051](4051-fewer-checkpoints-merges-and-segments.md) A very busy node makes a checkpoint a second, merges later, and has segments of 128 MiB.
 - [4050](4050-where-the-time-goes-on-three-nodes.md) The table of where a token waits at 2M and 3M a second, beside the limit.
 - [061](061-beyond-one-engine-thread.md) Which work moved from the event loop to other threads, and what each move gained.
