@@ -25,6 +25,10 @@ pub const MAX_ENTRY_BYTES: usize = 3 << 20;
 pub trait Log {
     /// Appends a Raft entry, and says where its data will lie.
     fn append_entry(&mut self, header: EntryHeader, data: &[u8]) -> Address;
+    /// The same, for a log that may keep the data until it is written, and so need not copy it now.
+    fn append_shared_entry(&mut self, header: EntryHeader, data: &Bytes) -> Address {
+        self.append_entry(header, data)
+    }
     /// Appends bytes that only the broker understands, and says where they will lie.
     fn append_note(&mut self, note: &[u8]) -> Address;
     /// Asks for the log's present segment to end soon, because only a finished segment can be reclaimed.
@@ -44,6 +48,10 @@ pub trait Log {
 impl Log for &mut dyn Log {
     fn append_entry(&mut self, header: EntryHeader, data: &[u8]) -> Address {
         (**self).append_entry(header, data)
+    }
+
+    fn append_shared_entry(&mut self, header: EntryHeader, data: &Bytes) -> Address {
+        (**self).append_shared_entry(header, data)
     }
 
     fn append_note(&mut self, note: &[u8]) -> Address {

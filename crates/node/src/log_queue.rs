@@ -40,7 +40,7 @@ impl LogQueue {
     /// Lets `append` add to the open batch. All that it adds is sealed together, with at least the watermark that it
     /// returns. If it returns an error, nothing more is written, not even what it has added.
     ///
-    /// Other appends and the next sync wait for `append`, so it should only copy. Call [`LogQueue::wake`] afterwards.
+    /// Other appends and the next sync wait for `append`, so it should do nothing else. Call [`LogQueue::wake`] afterwards.
     pub fn append<E>(&self, append: impl FnOnce(&mut LogBuffer) -> Result<Mark, E>) -> Result<(), E> {
         let mut state = self.lock();
         state.opened_at.get_or_insert_with(Instant::now);
@@ -63,14 +63,9 @@ impl LogQueue {
     }
 
     /// Waits until there are appends, and seals them. Also says when the first was made. Returns `None` once the queue is closed.
-    /// `written` is the previous batch, whose memory is used again.
-    pub fn next_batch(&self, written: Option<Batch>) -> Option<(Batch, Instant)> {
-        let mut state = self.lock();
-        if let Some(written) = written {
-            state.buffer.recycle(written);
-        }
+    pub fn next_batch(&self) -> Option<(Batch, Instant)> {
         let is_idle = |state: &mut State| state.buffer.is_empty() && !state.is_closed;
-        let mut state = self.has_appends.wait_while(state, is_idle).expect(POISONED);
+        let mut state = self.has_appends.wait_while(self.lock(), is_idle).expect(POISONED);
         if state.is_closed {
             return None;
         }
@@ -108,7 +103,7 @@ mod tests {
         for writes in [1, 3, 2] {
             std::thread::scope(|scope| _ = scope.spawn(|| append(writes)));
         }
-        writer.write(queue.next_batch(None).unwrap().0).unwrap();
+        writer.write(queue.next_batch().unwrap().0).unwrap();
 
         let recovered = drive.open(Options::default()).unwrap().recovered;
         assert_eq!(recovered.mark, Mark { run: 1, writes: 3 });

@@ -79,13 +79,12 @@ fn write(
                 written += ENTRY_BYTES;
             }
             let (bytes, began) = (buffer.len(), Instant::now());
-            let Some((mut batch, last)) = buffer.seal(Mark::default()).zip(last) else {
+            let Some((batch, last)) = buffer.seal(Mark::default()).zip(last) else {
                 std::thread::sleep(Duration::from_micros(100));
                 continue;
             };
-            writer.write(&mut batch)?;
+            writer.write(batch)?;
             samples.extend((now >= WARM_UP + history).then(|| Sample { took: began.elapsed(), bytes }));
-            buffer.recycle(batch);
             if now >= CHECKPOINT_INTERVAL * checkpoints {
                 checkpoints += 1;
                 checkpoint.send(last).expect("reclaiming goes on");

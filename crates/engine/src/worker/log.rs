@@ -1,7 +1,8 @@
-//! How a worker appends to the log that all workers share. It holds the log's lock only while bytes are copied.
+//! How a worker appends to the log that all workers share. It holds the log's lock only while an append is queued.
 
 use std::marker::PhantomData;
 
+use bytes::Bytes;
 use runnel_model::message::Address;
 use runnel_model::storage::{EntryHeader, Log, Mark};
 use runnel_model::time::Instant;
@@ -49,6 +50,11 @@ impl<'a, L> CountedLog<'a, L> {
 impl<L: Log> Log for CountedLog<'_, L> {
     fn append_entry(&mut self, header: EntryHeader, data: &[u8]) -> Address {
         let address = self.log.append_entry(header, data);
+        self.count(address, data.len())
+    }
+
+    fn append_shared_entry(&mut self, header: EntryHeader, data: &Bytes) -> Address {
+        let address = self.log.append_shared_entry(header, data);
         self.count(address, data.len())
     }
 

@@ -44,10 +44,9 @@ impl LogThread {
         let queue = Arc::new(LogQueue::new(buffer));
         let log = Arc::clone(&queue);
         spawn(scope, "log", move || {
-            let mut written = None;
-            while let Some((mut batch, opened_at)) = log.next_batch(written) {
+            while let Some((batch, opened_at)) = log.next_batch() {
                 let (began_at, bytes) = (Instant::now(), batch.bytes());
-                let (end, mark) = match writer.write(&mut batch) {
+                let (end, mark) = match writer.write(batch) {
                     Ok(Done::Synced(end, mark)) => (end, mark),
                     Ok(_) => unreachable!("the writer reports only syncs"),
                     // After a failed sync nobody knows what the file holds, so nothing may be written behind it.
@@ -58,7 +57,6 @@ impl LogThread {
                 synced(Ok(Synced { end, mark, bytes, opened_at, began_at, ended_at }));
                 background.count_sync(ended_at - began_at);
                 bells.ring();
-                written = Some(batch);
                 std::thread::sleep(writer.shortest_interval().saturating_sub(ended_at - began_at));
             }
         })?;

@@ -464,7 +464,7 @@ impl Consensus {
                 commit: raft_log.committed.min(entry.index),
                 membership: entry.entry_type != EntryType::EntryNormal,
             };
-            let address = log.append_entry(header, &entry.data);
+            let address = log.append_shared_entry(header, &entry.data);
             raft_log.store.push(header, address, entry.data.clone());
             appended(header, address, entry.data.clone());
             last_address = Some(address);

@@ -1,26 +1,29 @@
 //! Gathers appends in memory, and gives each the address that it will have on disk.
 //!
-//! Threads take turns at appending, so an append only copies. The writer computes all checksums.
+//! Threads take turns at appending, so an append is only queued. The writer copies it, and computes all checksums.
 
-use std::ops::Range;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use runnel_model::message::Address;
 use runnel_model::storage::{EntryHeader, Log, MAX_ENTRY_BYTES, Mark};
 
 use super::Throughput;
-use super::frame::{self, HEADER_BYTES};
+use super::frame::{self, ENTRY_TRAILER_BYTES, HEADER_BYTES};
 use crate::segments::{SegmentId, offset_of};
 
 /// An offset has 32 bits. The broker holds back new work long before this.
 const MAX_BATCH_BYTES: usize = 1 << 30;
-/// A buffer that is larger than this is kept only while recent batches have needed a good part of it.
-const ALWAYS_KEPT_BYTES: usize = 4 << 20;
-/// With each batch, the largest recent one counts for one part in so many less.
-const FORGETTING_DIVISOR: usize = 16;
 
 /// A segment that is ended early has at least its usual size divided by this, so that there are not too many.
 const SHORTEST_DIVISOR: u32 = 8;
+
+/// An entry, or without a header a note.
+#[derive(Debug)]
+pub(super) struct Append {
+    pub entry: Option<EntryHeader>,
+    pub data: Bytes,
+}
 
 /// The batch that is being filled. It does no IO.
 #[derive(Debug)]
@@ -29,13 +32,11 @@ pub struct LogBuffer {
     shortest_segment_bytes: u32,
     address: Address,
     number: u64,
-    /// Room for the header, then the appends.
-    bytes: Vec<u8>,
-    /// The entries among the appends, and where in `bytes` their data lies.
-    entries: Vec<(EntryHeader, Range<usize>)>,
-    /// The memory of a batch that has been written, which the next batch reuses.
-    spare: Vec<u8>,
-    largest_recent_batch: usize,
+    appends: Vec<Append>,
+    /// What they will take in the batch.
+    length: usize,
+    /// Where an append's head is encoded, to learn its length.
+    head: Vec<u8>,
     /// The segment ends with this batch, if it then has so many bytes.
     ends_at: Option<u32>,
 }
@@ -46,13 +47,13 @@ pub struct Batch {
     pub(super) address: Address,
     pub(super) number: u64,
     pub(super) mark: Mark,
-    pub(super) bytes: Vec<u8>,
-    pub(super) entries: Vec<(EntryHeader, Range<usize>)>,
+    pub(super) appends: Vec<Append>,
+    pub(super) length: usize,
 }
 
 impl Batch {
     pub fn bytes(&self) -> usize {
-        self.bytes.len()
+        self.length
     }
 }
 
@@ -63,17 +64,16 @@ impl LogBuffer {
             throughput,
             address: segment.at(0),
             number,
-            bytes: vec![0; HEADER_BYTES],
-            entries: Vec::new(),
-            spare: Vec::new(),
-            largest_recent_batch: 0,
+            appends: Vec::new(),
+            length: 0,
+            head: Vec::new(),
             ends_at: None,
         }
     }
 
     /// How many bytes wait to be sealed.
     pub fn len(&self) -> usize {
-        self.bytes.len() - HEADER_BYTES
+        self.length
     }
 
     /// Whether nothing has been appended since the last seal.
@@ -87,19 +87,15 @@ impl LogBuffer {
             return None;
         }
         let length = frame::batch_bytes(self.len());
-        let mut bytes = std::mem::take(&mut self.spare);
-        bytes.clear();
-        if bytes.capacity() < length.min(ALWAYS_KEPT_BYTES) {
-            // To grow it would copy its old contents, while all workers wait.
-            bytes = Vec::with_capacity((2 * length).min(ALWAYS_KEPT_BYTES));
-        }
-        self.largest_recent_batch -= self.largest_recent_batch / FORGETTING_DIVISOR;
-        self.largest_recent_batch = self.largest_recent_batch.max(length);
-        bytes.resize(HEADER_BYTES, 0);
-        std::mem::swap(&mut bytes, &mut self.bytes);
-        let next_entries = Vec::with_capacity(self.entries.len());
-        let entries = std::mem::replace(&mut self.entries, next_entries);
-        let batch = Batch { address: self.address, number: self.number, mark, bytes, entries };
+        let room = Vec::with_capacity(self.appends.len());
+        let appends = std::mem::replace(&mut self.appends, room);
+        let batch = Batch {
+            address: self.address,
+            number: self.number,
+            mark,
+            appends,
+            length: std::mem::take(&mut self.length),
+        };
 
         // The next batch's place is fixed before its size is known, so this one's stands in for it.
         let (segment, end) = (SegmentId::of(self.address), offset_of(self.address) + length as u32);
@@ -110,30 +106,29 @@ impl LogBuffer {
         Some(batch)
     }
 
-    /// Takes back the memory of a batch that has been written.
-    pub fn recycle(&mut self, batch: Batch) {
-        if batch.bytes.capacity() <= ALWAYS_KEPT_BYTES.max(8 * self.largest_recent_batch) {
-            self.spare = batch.bytes;
-        }
-    }
-
-    fn placed(&self, start: usize, length: usize) -> Address {
-        assert!(length <= MAX_ENTRY_BYTES, "an append of {length} bytes is too large");
-        assert!(self.bytes.len() <= MAX_BATCH_BYTES, "the log is too far behind");
+    fn push(&mut self, entry: Option<EntryHeader>, data: Bytes) -> Address {
+        assert!(data.len() <= MAX_ENTRY_BYTES, "an append of {} bytes is too large", data.len());
+        self.head.clear();
+        frame::put_head(&mut self.head, entry.as_ref(), data.len());
+        let start = HEADER_BYTES + self.length + self.head.len();
+        self.length += self.head.len() + data.len() + entry.map_or(0, |_| ENTRY_TRAILER_BYTES as usize);
+        assert!(self.length <= MAX_BATCH_BYTES, "the log is too far behind");
+        self.appends.push(Append { entry, data });
         Address(self.address.0 + start as u64)
     }
 }
 
 impl Log for LogBuffer {
     fn append_entry(&mut self, header: EntryHeader, data: &[u8]) -> Address {
-        let start = frame::put_entry(&mut self.bytes, &header, data);
-        self.entries.push((header, start..start + data.len()));
-        self.placed(start, data.len())
+        self.push(Some(header), Bytes::copy_from_slice(data))
+    }
+
+    fn append_shared_entry(&mut self, header: EntryHeader, data: &Bytes) -> Address {
+        self.push(Some(header), data.clone())
     }
 
     fn append_note(&mut self, note: &[u8]) -> Address {
-        let start = frame::put_note(&mut self.bytes, note);
-        self.placed(start, note.len())
+        self.push(None, Bytes::copy_from_slice(note))
     }
 
     fn end_segment(&mut self) {

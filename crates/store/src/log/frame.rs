@@ -12,8 +12,6 @@
 //! of its tag. So every header belongs to one address, and the batches that a recycled file still holds are never taken
 //! for new ones. Tags, filler and receipts are hashed with the disk's [`Secret`], so no message's body can pass for one.
 
-use std::ops::Range;
-
 use bytes::{BufMut, Bytes};
 use runnel_model::codec::{Malformed, Put, Reader};
 use runnel_model::ids::SpaceId;
@@ -146,29 +144,29 @@ impl Header {
     }
 }
 
-/// Appends a note, and says where in `out` its bytes start.
-pub fn put_note(out: &mut Vec<u8>, note: &[u8]) -> usize {
-    out.push(NOTE);
-    out.string(note);
-    out.len() - note.len()
-}
-
-/// Appends an entry, and says where in `out` its data starts. Its checksum is left to [`put_entry_trailer`].
-pub fn put_entry(out: &mut Vec<u8>, header: &EntryHeader, data: &[u8]) -> usize {
-    out.push(if header.membership { MEMBERSHIP_ENTRY } else { ENTRY });
-    for number in [header.space.0.into(), header.index, header.term, header.commit] {
-        out.number(number);
+/// Puts what comes before the data of an entry that has this header, or else of a note.
+pub fn put_head(out: &mut Vec<u8>, entry: Option<&EntryHeader>, data_bytes: usize) {
+    match entry {
+        Some(header) => {
+            out.push(if header.membership { MEMBERSHIP_ENTRY } else { ENTRY });
+            for number in [header.space.0.into(), header.index, header.term, header.commit] {
+                out.number(number);
+            }
+        }
+        None => out.push(NOTE),
     }
-    out.string(data);
-    let start = out.len() - data.len();
-    out.extend_from_slice(&[0; ENTRY_TRAILER_BYTES as usize]);
-    start
+    out.number(data_bytes as u64);
 }
 
-/// Completes the entry whose data [`put_entry`] has put at `data` in `out`.
-pub fn put_entry_trailer(out: &mut [u8], header: &EntryHeader, data: Range<usize>) {
-    let (before, mut trailer) = out.split_at_mut(data.end);
-    trailer.put_u32_le(entry_checksum(header, &before[data]));
+/// Puts a whole entry or note, and says where in `out` its data starts.
+pub fn put_append(out: &mut Vec<u8>, entry: Option<&EntryHeader>, data: &[u8]) -> usize {
+    put_head(out, entry, data.len());
+    let start = out.len();
+    out.extend_from_slice(data);
+    if let Some(header) = entry {
+        out.put_u32_le(entry_checksum(header, &out[start..]));
+    }
+    start
 }
 
 /// It covers which entry this is, so another's data does not pass.
@@ -248,8 +246,7 @@ mod tests {
         ) {
             let header = EntryHeader { space: SpaceId(space), index, term, commit, membership };
             let mut bytes = Vec::new();
-            let starts = [put_note(&mut bytes, &note), put_entry(&mut bytes, &header, &data)];
-            put_entry_trailer(&mut bytes, &header, starts[1]..starts[1] + data.len());
+            let starts = [put_append(&mut bytes, None, &note), put_append(&mut bytes, Some(&header), &data)];
             let appends = decode_appends(Address(0), &bytes.clone().into()).unwrap();
             let [(first, Logged::Note(got_note)), (second, Logged::Entry(got_header, _, got_data))] = &appends[..] else {
                 panic!("{appends:?}");

@@ -17,15 +17,14 @@
 //! A sync that allocates blocks takes about twice as long as one that overwrites. So in a new file, small batches
 //! write filler well ahead, unless the log is so busy that writing it twice costs more. Journals 1450 and 1662 have the figures.
 
-use std::borrow::BorrowMut;
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
 use runnel_model::message::Address;
-use runnel_model::storage::Done;
+use runnel_model::storage::{Done, Mark};
 
-use super::buffer::Batch;
+use super::buffer::{Append, Batch};
 use super::direct::DirectWriter;
 use super::frame::{self, HEADER_BYTES, Header, Secret};
 use super::{EMPTY_LOG, OldSectors};
@@ -36,6 +35,8 @@ use crate::parts::Parts;
 use crate::reserve::is_out_of_room;
 use crate::segments::{SegmentId, offset_of};
 
+/// A buffer that is larger than this is kept only while batches need a good part of it.
+const ALWAYS_KEPT_BYTES: usize = 4 << 20;
 /// How much filler is added at a time. More would make that one sync noticeably slow.
 const REFILL_BYTES: usize = 512 << 10;
 /// Filler is added when less than this is left.
@@ -83,6 +84,8 @@ pub struct LogWriter {
     last_written_bytes: usize,
     average_batch_bytes: usize,
     are_syncs_slow: bool,
+    /// The memory of the last batch.
+    encoded: Vec<u8>,
     direct: DirectWriter,
 }
 
@@ -103,6 +106,7 @@ impl LogWriter {
             last_written_bytes: 0,
             average_batch_bytes: 0,
             are_syncs_slow: false,
+            encoded: Vec::new(),
             direct: DirectWriter::default(),
         }
     }
@@ -125,13 +129,33 @@ impl LogWriter {
             && (self.last_written_bytes as f64) < SLOW_BYTES_PER_SECOND * took.as_secs_f64();
     }
 
-    /// Writes and syncs a batch, and gives [`Done::Synced`]. A caller that only lends the batch can reuse its memory.
-    pub fn write(&mut self, mut batch: impl BorrowMut<Batch>) -> Result<Done, Error> {
-        let Batch { address, number, mark, ref mut bytes, ref mut entries } = *batch.borrow_mut();
-        assert_eq!(number, self.number, "a batch was skipped, or the log was used after an error");
-        for (header, data) in entries.drain(..) {
-            frame::put_entry_trailer(bytes, &header, data);
+    /// Writes and syncs a batch, and gives [`Done::Synced`].
+    pub fn write(&mut self, batch: Batch) -> Result<Done, Error> {
+        let Batch { address, number, mark, appends, length } = batch;
+        let mut bytes = std::mem::take(&mut self.encoded);
+        bytes.clear();
+        bytes.reserve(HEADER_BYTES + length + 2 * PAGE_BYTES);
+        bytes.resize(HEADER_BYTES, 0);
+        for Append { entry, data } in appends {
+            frame::put_append(&mut bytes, entry.as_ref(), &data);
         }
+        assert_eq!(bytes.len(), HEADER_BYTES + length, "each append lies at the address that it was given");
+        let done = self.write_encoded(address, number, mark, &mut bytes);
+        if bytes.capacity() <= ALWAYS_KEPT_BYTES.max(8 * self.average_batch_bytes) {
+            self.encoded = bytes;
+        }
+        done
+    }
+
+    /// `bytes` has room for the header, and then the appends.
+    fn write_encoded(
+        &mut self,
+        address: Address,
+        number: u64,
+        mark: Mark,
+        bytes: &mut Vec<u8>,
+    ) -> Result<Done, Error> {
+        assert_eq!(number, self.number, "a batch was skipped, or the log was used after an error");
         let appends = &bytes[HEADER_BYTES..];
         let (length, checksum) = (appends.len() as u32, crc32fast::hash(appends));
         let (offset, batch_bytes) = (offset_of(address) as usize, frame::batch_bytes(length as usize));
