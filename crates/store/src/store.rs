@@ -1,6 +1,7 @@
 //! The store as a node sees it: recovery, jobs, and the steps of its background work.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use runnel_model::budget::{Task, Urgency};
@@ -262,7 +263,21 @@ impl Store {
         if ledger.lacks_room() {
             make_way_for(ledger.view().index.merge_bytes());
         }
-        ledger.compact(Reach::Step)
+        if self.can_reclaiming_wait() { self.merge_beside_busy_log() } else { ledger.compact(Reach::Step) }
+    }
+
+    /// Removes the merged tables one by one. A file system may discard a file's blocks as it removes it, and the log
+    /// would wait behind hundreds of megabytes of that (journal 4054).
+    fn merge_beside_busy_log(&self) -> Result<bool, Error> {
+        const REMOVED_BYTES_PER_SECOND: f64 = 1e9;
+        let ledger = &self.parts.ledger;
+        let mut replaced = ledger.view().index.hold_files();
+        let has_merged = ledger.compact(Reach::Step)?;
+        ledger.view().index.hold_files().into_keys().for_each(|staying| _ = replaced.remove(&staying));
+        for file in replaced.into_values() {
+            std::thread::sleep(Duration::from_secs_f64(file.bytes as f64 / REMOVED_BYTES_PER_SECOND));
+        }
+        Ok(has_merged)
     }
 
     /// Looks for garbage in some more of the index.

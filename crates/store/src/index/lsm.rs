@@ -4,7 +4,7 @@
 //! syncs whenever its shape changes. So the tree need keep no old versions for anybody's sake.
 //! `lsm-tree` panics on some corrupt files; here that is damage like any other.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::ops::Range;
 use std::panic::{AssertUnwindSafe, catch_unwind};
@@ -24,7 +24,7 @@ use super::lsm_files::{self, Scrubber};
 use super::lsm_room::{self, Gauge};
 use super::lsm_sweep::{self, Gatherer};
 use super::lsm_writeback::Writeback;
-use super::{Entries, Filter, Index, Reach, Snapshot, Value, Verdict, Write};
+use super::{Entries, Filter, HeldFile, Index, Reach, Snapshot, Value, Verdict, Write};
 use crate::disk::files_to_keep_open;
 use crate::error::{Error, is_bad_sector};
 use crate::reserve::is_out_of_room;
@@ -458,6 +458,12 @@ impl Snapshot for Tables {
                 || newest.find(|item| !item.as_ref().is_ok_and(|item| item.is_tombstone())).transpose();
             guarded(live).transpose().map(|item| item.map(|item| (item.key.user_key, item.value)))
         }))
+    }
+
+    fn hold_files(&self) -> BTreeMap<u64, HeldFile> {
+        let hold =
+            |table: &Table| HeldFile { bytes: table.metadata.file_size, _hold: Box::new(table.clone()) };
+        self.runs.iter().flatten().map(|table| (table.id(), hold(table))).collect()
     }
 
     fn bytes(&self) -> u64 {

@@ -11,6 +11,7 @@ mod lsm_writeback;
 #[cfg(test)]
 mod tests;
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -78,12 +79,22 @@ pub trait Index: Send + Sync {
     fn scrub(&self, bytes: usize, place: &mut Option<u64>) -> Result<(), Error>;
 }
 
+/// A file that the index has replaced is removed only when this has been dropped.
+pub struct HeldFile {
+    pub bytes: u64,
+    _hold: Box<dyn Send>,
+}
+
 /// The map at one moment. Reading it never waits for an ingestion or a compaction.
 pub trait Snapshot: Send + Sync {
     /// A key's value.
     fn get(&self, key: &[u8]) -> Result<Option<Value>, Error>;
     /// The entries in a range, which may be empty or reversed.
     fn range(&self, keys: Range<Vec<u8>>) -> Entries;
+    /// A hold on each of its files, by the file's number.
+    fn hold_files(&self) -> BTreeMap<u64, HeldFile> {
+        BTreeMap::new()
+    }
     /// What it takes on disk.
     fn bytes(&self) -> u64;
     /// The most that the merge of its newest tables will write, which can't be done in parts.
