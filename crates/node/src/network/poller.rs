@@ -270,6 +270,10 @@ impl Poller {
         self.slice_ends_at = self.is_pass_sliced.then(|| Instant::now() + PASS_SLICE);
     }
 
+    pub fn has_further_slice(&self) -> bool {
+        self.slice_ends_at.is_some() && self.is_write_due
+    }
+
     pub(super) fn is_slice_over(&self) -> bool {
         self.slice_ends_at.is_some_and(|at| Instant::now() >= at)
     }

@@ -108,7 +108,8 @@ impl WorkerThread {
         // A long step holds up more messages.
         self.poller.stages.record(Stage::Step, took, took.as_nanos() as usize);
         self.busy += took;
-        self.steps += 1;
+        // The policy knows a worker that is behind by its long steps, so the slices of a pass count as one.
+        self.steps += u32::from(!self.poller.has_further_slice());
         self.shares = pace.shares();
     }
 
