@@ -182,7 +182,7 @@ impl Spares {
     /// waits for that whenever two replicas' logs do it at once. So a very busy log begins fewer (journal 4051). Long ones
     /// need ample room, since reclaiming copies a segment's survivors before it frees any.
     fn follow_load(&self) -> io::Result<()> {
-        let is_long = self.throughput.is_very_busy() && self.has_ample_room()?;
+        let is_long = !crate::knobs::on("d") && self.throughput.is_very_busy() && self.has_ample_room()?;
         let bytes = self.options.segment_bytes * if is_long { LONG_FACTOR } else { 1 };
         // The log's own thread would have to cut long spares short.
         if self.throughput.set_segment_bytes(bytes) > bytes { self.remove_all_but(0) } else { Ok(()) }

@@ -73,6 +73,7 @@ impl Checkpoints {
 
     /// After how much work one is due.
     fn usual_work(&self, config: &Config) -> u64 {
+        if runnel_model::knobs::on("d") { return config.checkpoint_bytes; }
         self.work_per_spacing.clamp(config.checkpoint_bytes, MAX_SPACED_WORK * config.checkpoint_bytes)
     }
 

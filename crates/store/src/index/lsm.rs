@@ -147,7 +147,7 @@ impl Lsm {
         // The newest tables repeat each other's keys, so on a nearly full disk an early merge gives room back.
         let allowance = lsm_room::allowance(&self.path)?;
         let is_large = before.l0().size()
-            >= (allowance / AMPLE_DIVISOR).clamp(LEVEL_ONE_BYTES, MERGE_AT_BYTES).min(allowance / 2);
+            >= (allowance / AMPLE_DIVISOR).clamp(LEVEL_ONE_BYTES, if crate::knobs::on("d") { LEVEL_ONE_BYTES } else { MERGE_AT_BYTES }).min(allowance / 2);
         // Once a burst is over, what it has left would otherwise keep such a disk nearly full for minutes.
         let (tiny, from_burst): (Vec<u64>, Vec<u64>) =
             tables().map(|table| table.metadata.file_size).partition(|&bytes| bytes < TINY_BYTES);
@@ -240,7 +240,7 @@ impl Lsm {
         let first = self.tree.next_table_id();
         self.published.lock().retain(|&id| id >= first);
         self.next_filter.prepare(&self.path, &self.tree, filter, gatherer)?;
-        let result = guarded(run);
+        let result = crate::knobs::timed("MERGE", || guarded(run));
         self.next_filter.replace(None);
         let error = match result {
             Err(Error::Io(error)) if is_out_of_room(&error) => error,

@@ -192,7 +192,7 @@ impl LogWriter {
                 }
             }
         } else {
-            self.begin_segment(address, bytes)?;
+            crate::knobs::timed("ROLL", || self.begin_segment(address, bytes))?;
             // A quiet log can afford to read its files again. The first segment of a run follows one that it has not hashed.
             if let Some((end, hashes)) = self.end.zip(closing.filter(|it| !it.0.is_empty()))
                 && self.parts.throughput.is_busy()
@@ -242,7 +242,7 @@ impl LogWriter {
     fn store(&mut self, file: &dyn File, address: Address, batch: &mut Vec<u8>) -> io::Result<bool> {
         let (segment, offset, length) = (SegmentId::of(address), offset_of(address) as usize, batch.len());
         let end = offset + length;
-        let wants_direct = self.parts.throughput.is_very_busy() && self.parts.throughput.is_busy();
+        let wants_direct = crate::knobs::get("direct") != Some(0) && self.parts.throughput.is_very_busy() && self.parts.throughput.is_busy();
         let needed_end = if end < self.filled_to && !wants_direct { end } else { end + SECTOR_BYTES };
         // To change part of a page that is not cached, the system would first have to read it.
         let written_end = needed_end.next_multiple_of(PAGE_BYTES).min(self.segment_end()).max(needed_end);
