@@ -12,6 +12,7 @@ import pytest
 from cluster import PATIENCE, Cluster
 
 from runnel.turns import Turns
+from runnel.turns._lifespan import set_by_sigterm
 
 SERVER = """
     import asyncio, contextvars, socket, sys
@@ -98,3 +99,17 @@ async def test_it_answers_and_drains(mode: str, cluster: Cluster, topic: str, tu
     assert all(late["status"] == "queued" for late in await turns.read("late"))
     assert server.returncode == -signal.SIGTERM
     assert log.count(b"lifespan has not run") == (2 if mode == "bare" else 0)
+
+
+async def test_all_routers_drain_at_once_while_the_last_holds_the_server() -> None:
+    heard: list[int] = []
+    earlier = signal.signal(signal.SIGTERM, lambda number, _: heard.append(number))
+    first, holding, last = asyncio.Event(), asyncio.Event(), asyncio.Event()
+    try:
+        with set_by_sigterm(first), set_by_sigterm(holding, holds_server=True), set_by_sigterm(last):
+            signal.raise_signal(signal.SIGTERM)
+            await holding.wait()
+            assert (first.is_set(), last.is_set(), heard) == (True, True, [])
+    finally:
+        signal.signal(signal.SIGTERM, earlier)
+    assert heard == [signal.SIGTERM]

@@ -19,6 +19,8 @@ _NO_LIFESPAN = (
     "the router's lifespan has not run, as in a mounted application, so it starts only now; to start it "
     "with the server, give the outermost one `lifespan=lambda _: inner.router.lifespan_context(inner)`"
 )
+# What starts each router's drain. They all start at the signal, even if one holds it back from the others.
+_drains: list[Callable[[], None]] = []
 
 
 @contextlib.contextmanager
@@ -32,16 +34,24 @@ def set_by_sigterm(stop: asyncio.Event, *, holds_server: bool = False) -> Iterat
         yield
         return
 
-    def handle(number: int, frame: Any) -> None:
+    def set_stop() -> None:
         if not loop.is_closed():
             loop.call_soon_threadsafe(stop.set)
+
+    def handle(number: int, frame: Any) -> None:
+        for each in (*_drains, set_stop):
+            each()
         if not holds_server:
             servers_handler(number, frame)
 
+    if not holds_server:
+        _drains.append(set_stop)
     signal.signal(signal.SIGTERM, handle)
     try:
         yield
     finally:
+        if not holds_server:
+            _drains.remove(set_stop)
         if signal.getsignal(signal.SIGTERM) is handle:
             signal.signal(signal.SIGTERM, servers_handler)
         # A later handler may have wrapped this one, and goes on calling it.
