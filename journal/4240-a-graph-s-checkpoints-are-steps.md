@@ -14,6 +14,18 @@
 
 **Within a turn,** a checkpointer logs to steps. Only a task's writes cost a step, and the checkpoints before them ride along. They name spans of earlier messages by id, so a turn with one tool has 5 steps of 3.7 kB in all, as the 10th turn or as the 200th.
 
+A text that is too long for a step is cut into pieces, since parallel results and a growing state would otherwise fail a turn, or every later one.
+
+**Cost.** These are medians of 10 turns with one tool and an instant model, on one local cluster. The machine's load was 75 to 146, and the host took 3.9 s of CPU in the 61 s. CPU is the whole Python process's while the handler ran.
+
+| | CPU, turns 2 to 11 | CPU, turns 191 to 200 | Wall time of those |
+|---|---|---|---|
+| `langgraph.run` | 25 ms | 84 ms | 72 and 135 ms |
+| With `history=50` | 24 ms | 44 ms | 84 and 89 ms |
+| LangGraph alone, with `InMemorySaver` | 6 ms | 53 ms | |
+
+An earlier run took 32 and 90 ms of CPU, and 149 and 212 ms of wall time. Most of what grows is rebuilding and copying the earlier messages.
+
 **Values.** LangGraph's serializer imports and calls whatever a record names. In its strict mode it makes a dict of any class that is not listed, and it always makes lists of tuples. So objects are rebuilt here from their fields, if their classes are loaded already, and no option lists types.
 
 **The answer** is the messages that nodes have written. Streamed text that is not among them is taken back by a new attempt, since nothing says in advance whether a model's words will be kept.

@@ -6,6 +6,7 @@ import asyncio
 import enum
 import json
 import operator
+import random
 import re
 import sys
 import uuid
@@ -20,20 +21,25 @@ from typing import Annotated, Any, NamedTuple
 import pytest
 from conftest import answering, latest
 from langchain.agents import create_agent
-from langchain.agents.middleware import HumanInTheLoopMiddleware, SummarizationMiddleware
+from langchain.agents.middleware import (
+    HumanInTheLoopMiddleware,
+    ModelCallLimitMiddleware,
+    SummarizationMiddleware,
+)
 from langchain_core.language_models import BaseChatModel
 from langchain_core.messages import AIMessage, AIMessageChunk, RemoveMessage
 from langchain_core.outputs import ChatGeneration, ChatGenerationChunk, ChatResult
 from langgraph.channels.delta import DeltaChannel
 from langgraph.channels.transcript import TranscriptChannel
 from langgraph.func import task
-from langgraph.graph import START, MessagesState, StateGraph
+from langgraph.graph import START, MessagesState, StateGraph, add_messages
 from langgraph.types import interrupt
 from pydantic import BaseModel
 from typing_extensions import TypedDict
 
 from runnel.adapters import langgraph
 from runnel.adapters._langgraph_values import Codec, Packer
+from runnel.adapters._step_log import pieces_of, texts_in
 from runnel.turns import Handler, Turn, Turns, TurnState
 
 SECRET = "card 4111"
@@ -313,6 +319,48 @@ async def test_state_keeps_its_types_along_its_branch_and_past_a_trim(turns: Tur
     assert SECRET not in json.dumps(await turns.read("c"))
 
 
+async def test_large_results_and_state_outgrow_a_step(turns: Turns) -> None:
+    document, seen = random.Random(0).randbytes(1_200_000), []
+
+    def fetch(order: str) -> str:
+        """Fetches a page."""
+        return random.Random(order).randbytes(300_000).hex()
+
+    def keep(state: State) -> Any:
+        seen.append(state.get("cart"))
+        return {} if seen[-1] else {"cart": document}
+
+    shop = Shop(fetch)
+    async with answering(turns, handler_of(chain(State, keep, shop.graph))):
+        await reply(turns, await ask(turns, "do fetch:1 fetch:2 fetch:3 refund", "waiting"), True)
+        await ask(turns, "thanks")
+    assert seen == [None, document]
+    assert shop.model.prompts[-1][2:5] == [fetch(f"fetch:{number}") for number in (1, 2, 3)]
+
+
+def test_a_text_whose_attempt_has_ended_midway_is_left_out() -> None:
+    first, second = (pieces_of(it * 1_200_000) for it in "ab")
+    assert list(texts_in([*first[:2], *second, *pieces_of("c"), first[0]])) == ["b" * 1_200_000, "c"]
+
+
+class Typed(BaseModel):
+    messages: Annotated[list[Any], add_messages]
+    user: str = ""
+    count: int = 0
+
+
+async def test_a_pydantic_state_gets_further_input_and_a_middleware_keeps_its_count(turns: Turns) -> None:
+    def count(state: Typed) -> Any:
+        return {"count": state.count + 1, "messages": [AIMessage(f"{state.user} {state.count}")]}
+
+    async with answering(turns, handler_of(chain(Typed, count), input={"user": "ada"})):
+        assert [(await ask(turns, "hello"))["text"] for _ in range(2)] == ["ada 0", "ada 1"]
+    shop = Shop(middleware=[ModelCallLimitMiddleware(thread_limit=2)])
+    async with answering(turns, shop.handler):
+        texts = [(await ask(turns, "hello"))["text"] for _ in range(3)]
+    assert len(shop.model.prompts) == 2 and "limit" in texts[2]
+
+
 class Transcript(TypedDict):
     messages: Annotated[list[Any], TranscriptChannel]
 
@@ -366,6 +414,24 @@ async def test_a_message_that_a_later_node_corrects_is_replaced_once(turns: Turn
     async with answering(turns, handler_of(chain(MessagesState, Shop().graph, redact))):
         turn = await ask(turns, "hello")
     assert (turn["text"], turn["attempt"]) == ("[redacted]", 2)
+
+
+async def test_reasoning_streams_and_its_signature_comes_back(turns: Turns) -> None:
+    thought = {"type": "thinking", "thinking": "Hmm", "signature": "signed", "index": 0}
+
+    class Thinker(Model):
+        async def _astream(self, messages: Any, *_: Any, **__: Any) -> AsyncIterator[ChatGenerationChunk]:
+            self.prompts.append([it.content for it in messages])
+            for block in (thought, {"type": "text", "text": "Yes", "index": 1}):
+                chunk = AIMessageChunk([block], response_metadata={"model_provider": "anthropic"})
+                yield ChatGenerationChunk(message=chunk)
+
+    model = Thinker(prompts=[])
+    async with answering(turns, handler_of(create_agent(model))):
+        turn = await ask(turns, "one")
+        await ask(turns, "two")
+    assert turn["parts"][:2] == [{"type": "reasoning", "text": "Hmm"}, {"type": "text", "text": "Yes"}]
+    assert (turn["attempt"], model.prompts[-1][1][0]) == (1, thought)
 
 
 async def test_a_429_postpones_the_turn_and_repeats_no_tool(turns: Turns) -> None:

@@ -54,9 +54,8 @@ class Answer(BaseCallbackHandler):
 
     @property
     def is_right(self) -> bool:
-        """Whether readers have been shown nothing but the answer. A message may lack its reasoning."""
-        extra = self._shown - Counter(map(_gist, self._due()))
-        return all(isinstance(it, tuple) and it[0] == "reasoning" for it in extra)
+        """Whether readers have been shown nothing but the answer."""
+        return self._shown <= Counter(map(_gist, self._due()))
 
     def tasks_around(self, task: str) -> list[str] | None:
         """None if readers are not to see the task's messages."""

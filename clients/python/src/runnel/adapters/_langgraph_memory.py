@@ -18,10 +18,9 @@ from langchain_core.messages import AIMessage, BaseMessage, HumanMessage, ToolMe
 from ..turns import Part, Turn, TurnState
 from . import _content, _parts
 from ._langgraph_threads import MESSAGES
-from ._langgraph_values import Codec, Packer, Shared, Tree, is_same
+from ._langgraph_values import Codec, Packer, Tree, is_same
+from ._step_log import Piece, pieces_of, texts_in
 
-# The changes go into a further part after so many bytes of messages, since a step may have about 1 MiB.
-_PART_BYTES = 256 * 1024
 _CODEC = Codec()
 
 Values = dict[str, dict[str, Tree]]
@@ -48,12 +47,13 @@ class Memory:
             for it in turn["parts"]
             if it["type"] == _parts.GRAPH_STATE and it.get("name") == name and it.get("result")
         ]
-        changes = [change for it in own for change in Packer().unpack(it["result"])]
+        records = [Packer().unpack(text) for text in texts_in(it["result"] for it in own)]
+        # A run that is retried gives its beginning and its changes again.
+        changes = [it for record in {it[-1][0]: it for it in records}.values() for it in record]
         if changes[-1:] == [["end"]]:
             self.messages[""].append(HumanMessage(_content.for_langchain(turn["content"]), id=turn["id"]))
         else:
             self.messages[""] += _messages_in(turn)
-            changes = [it for it in changes if it[0] == "begin"]
         for change in changes:
             self._apply(change)
 
@@ -96,18 +96,9 @@ class Memory:
     def begin_with(self, beginning: str) -> None:
         self._apply(*Packer().unpack(beginning))
 
-    def changes_to(self, state: dict[str, dict[str, Any]], turn_id: str) -> Iterator[str]:
+    def changes_to(self, state: dict[str, dict[str, Any]], turn_id: str) -> list[Piece]:
         """The results of the parts that make `state` of this memory."""
-        changes: list[list[Any]] = []
-        size = 0
-        for change in self._changes_to(state, turn_id):
-            own = sum(len(it.data) for it in change if isinstance(it, Shared))
-            if size and size + own > _PART_BYTES:
-                yield Packer().pack(changes)
-                changes, size = [], 0
-            changes.append(change)
-            size += own
-        yield Packer().pack([*changes, ["end"]])
+        return pieces_of(Packer().pack([*self._changes_to(state, turn_id), ["end"]]))
 
     def _changes_to(self, state: dict[str, dict[str, Any]], turn_id: str) -> Iterator[list[Any]]:
         for namespace, values in state.items():

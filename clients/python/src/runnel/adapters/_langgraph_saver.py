@@ -15,11 +15,10 @@ from typing import Any, TypeVar
 from langgraph.checkpoint.base import WRITES_IDX_MAP, BaseCheckpointSaver, CheckpointTuple, writes_sort_key
 from langgraph.checkpoint.serde.types import _TranscriptWrite
 
-from ..turns import Turn
 from ._langgraph_answer import Answer
 from ._langgraph_threads import INTERRUPT, MESSAGES, NO_OUTPUT
 from ._langgraph_values import Codec, Packer, Tree
-from ._runs import Run
+from ._step_log import StepLog
 
 T = TypeVar("T")
 Json = dict[str, Any]
@@ -38,9 +37,9 @@ class _Checkpoint:
 class Saver(BaseCheckpointSaver[int]):
     """What is put before `replay` is the state that the turn begins with, and is not logged."""
 
-    def __init__(self, turn: Turn, run: Run, codec: Codec, answer: Answer) -> None:
+    def __init__(self, thread: str, log: StepLog, codec: Codec, answer: Answer) -> None:
         super().__init__()
-        self._turn, self._run, self._codec, self._answer = turn, run, codec, answer
+        self._thread, self._log, self._codec, self._answer = thread, log, codec, answer
         self._loop = asyncio.get_running_loop()
         # By namespace and id. The last is the latest: the ids' order depends on the servers' clocks.
         self.checkpoints: dict[str, dict[str, _Checkpoint]] = {}
@@ -48,7 +47,7 @@ class Saver(BaseCheckpointSaver[int]):
         self._places: defaultdict[tuple[str, str], _Checkpoint] = defaultdict(_Checkpoint)
         # The ids of the interrupts whose tasks have taken their replies, and have asked again.
         self.passed_interrupts: set[str] = set()
-        self._packer, self._steps = Packer(), 0
+        self._packer = Packer()
         self._unstored: list[Json] = []
         self._storing = asyncio.Lock()
         self._failure: BaseException | None = None
@@ -56,15 +55,14 @@ class Saver(BaseCheckpointSaver[int]):
     def replay(self) -> bool:
         """Takes in what earlier attempts have stored, and says whether there was any."""
         self._unstored.clear()
-        while (stored := self._turn.steps.get(self._run.step_name(self._steps + 1))) is not None:
-            self._steps += 1
-            entries = self._packer.unpack(stored)
+        texts = self._log.texts()
+        for entries in map(self._packer.unpack, texts):
             for entry in entries:
                 self._apply(entry)
             self._report(entries)
         # Not sooner, or a message that a later node has replaced would be shown in every attempt.
         self._answer.catch_up()
-        return self._steps > 0
+        return bool(texts)
 
     async def aput(self, config: Any, checkpoint: Any, metadata: Any, new_versions: Any) -> Any:
         place, encode = config["configurable"], self._codec.encode
@@ -79,7 +77,7 @@ class Saver(BaseCheckpointSaver[int]):
                 value = start + [it.value for it in value.entries]
             if key in new_versions or key not in before:
                 changed[key] = encode(value)
-        self._log(
+        self._add(
             namespace=namespace,
             id=checkpoint["id"],
             parent=parent,
@@ -100,7 +98,7 @@ class Saver(BaseCheckpointSaver[int]):
             # The task has failed or was cancelled, and no node handles that. It will run again.
             return
         is_input = task_path.endswith(", __start__")
-        self._log(
+        self._add(
             namespace=config["configurable"]["checkpoint_ns"],
             id=config["configurable"]["checkpoint_id"],
             task=task_id,
@@ -164,9 +162,9 @@ class Saver(BaseCheckpointSaver[int]):
         return asyncio.run_coroutine_threadsafe(call(), self._loop).result()
 
     def _config(self, namespace: str, id: str) -> Any:
-        return {"configurable": {"thread_id": self._turn.id, "checkpoint_ns": namespace, "checkpoint_id": id}}
+        return {"configurable": {"thread_id": self._thread, "checkpoint_ns": namespace, "checkpoint_id": id}}
 
-    def _log(self, **entry: Any) -> None:
+    def _add(self, **entry: Any) -> None:
         self._apply(entry)
         self._unstored.append(entry)
 
@@ -194,8 +192,7 @@ class Saver(BaseCheckpointSaver[int]):
             if not entries:
                 return
             try:
-                self._steps += 1
-                await self._turn.step(self._run.step_name(self._steps), lambda: self._packer.pack(entries))
+                await self._log.append(self._packer.pack(entries))
             except BaseException as error:
                 self._failure = error
                 raise

@@ -29,6 +29,7 @@ from ._parts import as_text
 Tree = Any
 
 _STRICT = JsonPlusSerializer(allowed_msgpack_modules=None)
+_ATOMS = {type(None), str, bool, int}
 _COLLECTIONS: dict[str, type] = {"tuple": tuple, "set": set, "frozenset": frozenset}
 # A text of this length is stored once in a turn, however many checkpoints have it.
 _LONG_TEXT = 256
@@ -116,12 +117,15 @@ class Codec:
         if not isinstance(tree, list):
             return tree
         tag, *rest = tree
+        if not rest and tag in ("dict", "list"):
+            return {} if tag == "dict" else []
         if tag == "dict":
             return {self.decode(key): self.decode(value) for key, value in rest}
         if tag == "list":
             return [item for it in rest for item in self._decode_items(it)]
         if tag == "object":
-            return _object_of(rest[0], rest[1], {key: self.decode(it) for key, it in rest[2].items()})
+            fields = {key: it if type(it) in _ATOMS else self.decode(it) for key, it in rest[2].items()}
+            return _object_of(rest[0], rest[1], fields)
         if tag == "send":
             node, argument, timeout = map(self.decode, rest)
             return Send(node, argument, timeout=timeout)

@@ -30,6 +30,7 @@ from ._langgraph_threads import MESSAGES, Thread
 from ._langgraph_values import Codec, copy_of
 from ._rate_limits import postpone_if_limited
 from ._runs import Run
+from ._step_log import StepLog
 
 __all__ = ["run"]
 
@@ -63,10 +64,13 @@ async def run(
     with Run(turn, "checkpoint", name) as own:
         memory = Memory.of(turn, name)
         # The turn keeps the state that it begins with, since the earlier turns may be trimmed while it waits.
-        beginning = own.step_name(0)
-        if beginning in turn.steps or not (memory.has_only_messages or own.step_name(1) in turn.steps):
-            memory.begin_with(await turn.step(beginning, memory.beginning))
-            yield {"type": _parts.GRAPH_STATE, "name": name, "result_step": beginning}
+        beginning = StepLog(turn, lambda number: f"state-{own.prefix}{number}")
+        if stored := beginning.texts():
+            memory.begin_with(stored[0])
+        elif not (memory.has_only_messages or own.step_name(1) in turn.steps):
+            await beginning.append(memory.beginning())
+        for step in beginning.steps:
+            yield {"type": _parts.GRAPH_STATE, "name": name, "result_step": step}
         graph_run = _GraphRun(graph, turn, own, memory, config, context)
         parts = graph_run.answer.parts
         task = asyncio.create_task(graph_run.finish(input or {}, approval_timeout))
@@ -104,7 +108,7 @@ class _GraphRun:
         self.memory = memory.without_earlier_media() if self._refusal_step in turn.steps else memory
         self._codec = Codec(self.memory.messages)
         self.answer = Answer(turn, own.messages, {it.id for it in memory.messages[""]})
-        self._saver = Saver(turn, own, self._codec, self.answer)
+        self._saver = Saver(turn.id, StepLog(turn, own.step_name), self._codec, self.answer)
         self._graph: Graph = graph.copy({"checkpointer": self._saver})
         place: Any = {"configurable": {"thread_id": turn.id, "turn": turn}}
         self._place, self._thread = place, Thread(self._graph, place)
