@@ -17,3 +17,14 @@ A whole conversation comes behind a line that names its oldest turn by id and ti
 For a like reason, a conversation that is absent without an event is left alone: after a salvage the standby's copy may be the only one.
 
 **A removal's event comes before the removal.** Waiting for the removal has no bound, so the follower takes the event's word, for as long as the conversation still ends where a deletion requires.
+
+## The loss of a region
+
+`test_turns_standby.py` kills three nodes and the follower beside them at once. The standby is one node behind a relay that adds 70 ms to each round trip. The host had a load of 70 to 140.
+
+| Users | Turns | The oldest lost turn had ended, in each run |
+|---|---|---|
+| 20 | 600 | 1.6 and 1.2 s before |
+| 200 | 6,100 | 2.5, 1.9 and 1.2 s before |
+
+Every conversation went on in the standby. One more run of 200 gave no figure: it was ended after 90 s, while the test still let its client wait a minute for the lost cluster.

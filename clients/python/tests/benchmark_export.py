@@ -1,12 +1,14 @@
 """Times export and import through each interface on three local nodes, and checks every export.
 
-Usage: benchmark_export.py [SHAPE ...]. RUNNEL names the broker's program. TypeScript needs its `dist` built.
+Usage: benchmark_export.py [SHAPE ...]. RUNNEL names the broker's program, and HOSTS picks interfaces.
+TypeScript needs its `dist` built.
 """
 
 from __future__ import annotations
 
 import asyncio
 import json
+import os
 import random
 import resource
 import subprocess
@@ -24,6 +26,7 @@ from runnel.turns import Turns
 SHAPES = {
     "one": (1, 10, 1),
     "many": (10_000, 10, 10),
+    "mixed": (10_000, 10, 10),
     "tiny": (30_000, 1, 30_000),
     "long": (1, 30_000, 1),
 }
@@ -41,8 +44,8 @@ await client.close();
 """
 
 
-def write_input(file: Path, conversations: int, turns: int, in_folder: int) -> None:
-    """A few conversations are far longer than the rest, and their turns are mixed, as a table's rows are."""
+def write_input(file: Path, is_mixed: bool, conversations: int, turns: int, in_folder: int) -> None:
+    """A few conversations are far longer than the rest. An export groups turns, and a table mixes them."""
     draw = random.Random()
     words = [draw.randbytes(3).hex() for _ in range(5_000)]
     weights = [1 / (rank + 10) for rank in range(conversations)]
@@ -51,7 +54,7 @@ def write_input(file: Path, conversations: int, turns: int, in_folder: int) -> N
         *draw.choices(range(conversations), weights, k=conversations * (turns - 1)),
     ]
     with file.open("w") as out:
-        for id, number in enumerate(numbers):
+        for id, number in enumerate(numbers if is_mixed else sorted(numbers)):
             content, text = (" ".join(draw.choices(words, k=draw.randrange(most))) for most in (40, 400))
             name = f"user{number // in_folder}/{number}"
             turn = {"conversation": name, "id": str(id), "content": content, "text": text}
@@ -91,10 +94,10 @@ def measure(cluster: Cluster, host: str, verb: str, topic: str, file: Path, out:
 def main(shapes: list[str]) -> None:
     for shape in shapes:
         with tempfile.TemporaryDirectory() as folder, Cluster(Path(folder), shards=None) as cluster:
-            write_input(file := Path(folder, "in"), *SHAPES[shape])
+            write_input(file := Path(folder, "in"), shape == "mixed", *SHAPES[shape])
             expected, out = essence(file), Path(folder, "out")
             print(f"{shape}: {len(expected)} turns, {file.stat().st_size / 1e6:.1f} MB")
-            for host in ("command", "python", "node"):
+            for host in os.environ.get("HOSTS", "command python node").split():
                 first, repeat, export = (
                     measure(cluster, host, verb, host, file, out) for verb in ("import", "import", "export")
                 )

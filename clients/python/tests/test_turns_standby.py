@@ -88,7 +88,10 @@ async def test_conversations_go_on_in_the_standby(tmp_path: Path, clean_loop: No
 
     async with distant_node(tmp_path / "standby") as address:
         with Cluster(tmp_path) as first:
-            async with first.client() as client, background() as spawn:
+            async with first.client() as client, contextlib.AsyncExitStack() as stack:
+                # A close would wait for its calls to the lost cluster.
+                stack.callback(client.abort)
+                spawn = await stack.enter_async_context(background())
                 await (turns := await Turns.open(client)).subscribe("standby")
                 words = f"turns export --follow standby -- {PROGRAM} turns import --servers {address}".split()
                 follower = subprocess.Popen(
@@ -99,6 +102,7 @@ async def test_conversations_go_on_in_the_standby(tmp_path: Path, clean_loop: No
                     for name in ("ada/kept", "ada/deleted"):
                         await ends(turns, name, "?")
                     await until(lambda: is_consumed(client, "turns", "standby"))
+                    followed = await shown(turns, "ada/kept")
                     await turns.delete("ada/deleted")
                     await until(lambda: is_consumed(client, "turns", "standby"))
                     for name in finished:
@@ -111,11 +115,12 @@ async def test_conversations_go_on_in_the_standby(tmp_path: Path, clean_loop: No
                     follower.wait()
                 for number in (1, 2, 3):
                     first.signal(number, signal.SIGKILL)
-                finished = json.loads(json.dumps(finished))
+                finished = json.loads(json.dumps({**finished, "ada/kept": followed}))
 
         async with runnel.Client([address], timeout=PATIENCE) as client, background() as spawn:
             spawn((standby := await Turns.open(client)).serve(count_history))
             assert [it["name"] for it in await standby.list("ada/")] == ["ada/kept"]
+            assert await shown(standby, "ada/kept") == finished["ada/kept"]
 
             async def go_on(name: str) -> float:
                 """Gives the end of the oldest turn that is missing."""

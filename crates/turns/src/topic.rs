@@ -31,6 +31,8 @@ pub struct Registry {
     pub writes: BTreeMap<(String, String), (u64, oneshot::Receiver<()>)>,
     pub watched: BTreeMap<(String, String), Weak<Shared>>,
     pub memory: Memory,
+    /// The ends of the conversations that imports have left, without their turns. Their times are estimates.
+    pub import_ends: Memory,
     pub suspects: Suspects,
     /// By topic, the `keep` of the server that has begun last.
     pub keep: BTreeMap<String, Option<u64>>,

@@ -9,7 +9,6 @@ use runnel_proto::wire::ChannelInfo;
 use serde::Deserialize;
 
 use super::line;
-use crate::conversation::index::AT_ONCE;
 use crate::conversation::{Conversation, GONE, Want};
 use crate::io::{Event, refused, unless};
 use crate::request::Control;
@@ -17,6 +16,8 @@ use crate::topic::{Topic, check_conversation, check_label};
 use crate::transcript::Turn;
 use crate::watched::Watched;
 
+/// So many conversations are loaded ahead. Short ones cost little but their round trips.
+const AT_ONCE: usize = 256;
 /// A piece ends with the conversation that takes it past this.
 const PIECE_BYTES: usize = 256 << 10;
 

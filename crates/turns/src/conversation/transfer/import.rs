@@ -23,6 +23,7 @@ use crate::io::{outgoing, refused, unless};
 use crate::json::Object;
 use crate::topic::Topic;
 use crate::transcript::{Cutoff, Cuts, Hashes, Turn};
+use crate::watched::lock;
 
 /// A conversation takes three round trips, so this many keep a distant cluster busy.
 const AT_ONCE: usize = 512;
@@ -113,6 +114,24 @@ impl Conversation {
             && workers(info).is_none_or(|group| group.unread == 0 && group.holder.is_none())
     }
 
+    /// A table's rows mix their conversations, so each batch comes back to many. This spares it their loads.
+    fn note_import_end(&mut self) {
+        if self.transcript.current().is_none() {
+            self.transcript.forget_finished();
+            let key = (self.topic.name.clone(), self.name.clone());
+            lock(&self.topic.registry).import_ends.remember(key, &self.transcript, self.generation);
+        }
+    }
+
+    /// Takes the noted end if an inspect confirms it, and shows that no turn is owed a report. Gives that inspect.
+    async fn resume_import(&mut self) -> Outcome<Option<Box<ChannelInfo>>> {
+        let key = (self.topic.name.clone(), self.name.clone());
+        let Some(noted) = lock(&self.topic.registry).import_ends.forget(&key) else { return Ok(None) };
+        let info = self.topic.io.inspect(self.channel()).await?;
+        (self.transcript, self.generation) = (noted.transcript, noted.generation);
+        Ok((info.generation == self.generation && self.is_at_rest(&info)).then_some(info))
+    }
+
     /// The turn that an import has stored only in part. A turn that is sent stays uncommitted until it has ended.
     fn half_imported(&self, info: &ChannelInfo) -> Option<&Turn> {
         self.transcript
@@ -150,6 +169,11 @@ impl Run {
                 format!("others keep holding or changing the conversation {name:?}"),
             ));
         }
+        if let Want::Last(0) = want
+            && let Some(info) = self.conversation.resume_import().await?
+        {
+            return Ok(info);
+        }
         self.conversation.load_afresh(want).await
     }
 
@@ -172,7 +196,10 @@ impl Run {
         let mut room = most;
         loop {
             match self.try_to_store(turns, most, room).await {
-                Ok(true) => return Ok(()),
+                Ok(true) => {
+                    self.conversation.note_import_end();
+                    return Ok(());
+                }
                 Ok(false) => {}
                 Err(failure) if failure.code() == Code::WrongPosition || GONE.contains(&failure.code()) => {}
                 Err(failure) if failure.code() == Code::MessageTooLarge && room > LEAST_ROOM => room /= 2,
