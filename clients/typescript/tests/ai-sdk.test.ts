@@ -518,3 +518,17 @@ test("a made-up tool whose name the provider refuses fails no later turn", async
   await stage.turns.send("c", "Next");
   equal((await stage.reaches("c", "completed")).text, "Fine.");
 });
+
+test("a rate limit that a provider reports within its stream postpones the turn too", async (t) => {
+  const stage = await Stage.open(t, cluster.servers, () => ["Done."]);
+  const errors: Record<string, object> = { code: { code: 429 }, type: { type: "rate_limit_error" } };
+  await stage.serve((turn) => {
+    const stream = convertArrayToReadableStream([
+      { type: "error" as const, error: errors[turn.conversation] },
+    ]);
+    const limited = new MockLanguageModelV4({ doStream: { stream } });
+    return run(turn, { model: turn.attempt === 1 ? limited : stage.model });
+  });
+  for (const name in errors) await stage.turns.send(name, "Go");
+  for (const name in errors) equal((await stage.reaches(name, "completed")).attempt, 2);
+});

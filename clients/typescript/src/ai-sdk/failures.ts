@@ -30,10 +30,17 @@ export function mayBeRefusal(error: unknown): boolean {
   return !answer || DownloadError.isInstance(answer) || BAD_INPUT.includes(answer.statusCode);
 }
 
+/** A provider whose stream has begun has only its error's own fields. An image's host may answer 429 too. */
+function isLimit(error: Record<string, unknown>): boolean {
+  const { statusCode, code, type } = error;
+  return (
+    (statusCode === 429 || code === 429 || type === "rate_limit_error") && !DownloadError.isInstance(error)
+  );
+}
+
 /** A rate limit that has outlasted the SDK's retries postpones the turn, for as long as `Retry-After` says. */
 export function postponementFor(error: unknown, attempt: number): Postpone | undefined {
-  // An image's host may refuse its download with 429 too.
-  const limits = causesOf(error).filter((it) => it.statusCode === 429 && !DownloadError.isInstance(it));
+  const limits = causesOf(error).filter(isLimit);
   if (!limits.length) return undefined;
   const headers = limits.map((it) => it.responseHeaders).find(isObject);
   const after = String(headers?.["retry-after"]);
