@@ -164,7 +164,7 @@ export function held(call: wire.Call, round = 1n, token = TOKEN): EventKind {
 
 export function delivery(seq: number, token = TOKEN): EventKind {
   const message = { position: at(seq), time: 0n, body: Buffer.from(`${seq}`), headers: [] };
-  return { $case: "delivery", value: { shard: 1, token, message } };
+  return { $case: "delivery", value: { shard: 1, token, message, writerTag: 0 } };
 }
 
 export function finished(seq: number): EventKind {
