@@ -25,6 +25,7 @@ PAGES.remove(ROOT / "docs/installing.md")
 # The code on these pages needs other frameworks, so test-adapters runs it.
 PAGES.remove(ROOT / "docs/build/adapters.md")
 PAGES.remove(ROOT / "docs/build/turns-frameworks.md")
+PAGES.remove(ROOT / "docs/build/turns-langgraph.md")
 # The code on this page is the files of one application, which test_tutorial.py runs.
 PAGES.remove(ROOT / "docs/tutorial.md")
 BLOCKS = [
