@@ -34,4 +34,5 @@ An earlier run took 32 and 90 ms of CPU, and 149 and 212 ms of wall time. Most o
 
 - The seeded model found that a trim during a wait took away a subgraph's first checkpoint. A turn's beginning now names those subgraphs.
 - A replay showed each write as it came. A message that a later node had replaced was so shown and taken back in every attempt, for ever. `langchain-openai` met that against a stand-in that reuses ids.
+- Any 429 postponed the turn, so a tool whose own request got one ran again each time. Only a model's does now, outside tools. LangGraph also cancelled the nodes beside a failing one, so a callback holds the error until they have ended.
 - LangGraph gives the reply for a task's first interrupt to any later one. After a takeover a graph can still show an interrupt that its subgraph has passed, so such a reply is not sent again.

@@ -27,7 +27,7 @@ from langchain.agents.middleware import (
     SummarizationMiddleware,
 )
 from langchain_core.language_models import BaseChatModel
-from langchain_core.messages import AIMessage, AIMessageChunk, RemoveMessage
+from langchain_core.messages import AIMessage, AIMessageChunk, RemoveMessage, SystemMessage
 from langchain_core.outputs import ChatGeneration, ChatGenerationChunk, ChatResult
 from langgraph.channels.delta import DeltaChannel
 from langgraph.channels.transcript import TranscriptChannel
@@ -254,11 +254,17 @@ async def test_a_task_inside_a_node_is_not_repeated(turns: Turns) -> None:
     runs = []
 
     @task
+    async def fail() -> None:
+        raise KeyError
+
+    @task
     async def pay() -> str:
         runs.append("pay")
         return "paid "
 
     async def node(_: MessagesState) -> Any:
+        with pytest.raises(KeyError):
+            await fail()
         return {"messages": [AIMessage(await pay() + interrupt("?"))]}
 
     async with answering(turns, handler_of(chain(MessagesState, node))):
@@ -292,7 +298,14 @@ class State(MessagesState):
 
 async def test_state_keeps_its_types_along_its_branch_and_past_a_trim(turns: Turns) -> None:
     cart = Cart(
-        items=[Item(Decimal("1.10"), Size.LARGE), {(1, 2): {date(2027, 1, 2)}}, Place(3), b"\0", SECRET]
+        items=[
+            Item(Decimal("1.10"), Size.LARGE),
+            {(1, 2): {date(2027, 1, 2)}},
+            Place(3),
+            2**70,
+            b"\0",
+            SECRET,
+        ]
     )
     seen = []
 
@@ -444,6 +457,39 @@ async def test_a_429_postpones_the_turn_and_repeats_no_tool(turns: Turns) -> Non
     async with answering(turns, shop.handler):
         turn = await ask(turns, "do look")
     assert (turn["text"], turn["attempt"], shop.runs) == ("Wait\n\nre tools", 2, ["look"])
+
+
+async def test_a_tool_s_own_429_fails_the_turn_once_the_other_tool_is_stored(turns: Turns) -> None:
+    has_failed = asyncio.Event()
+
+    async def mail(order: str) -> str:
+        """Sends a mail."""
+        shop.runs.append(order)
+        has_failed.set()
+        raise HttpError(429)
+
+    async def pay(order: str) -> str:
+        """Pays."""
+        await has_failed.wait()
+        # LangGraph would have cancelled this long before the broker has answered so often.
+        for _ in range(20):
+            await turns.read("c")
+        return "paid"
+
+    shop = Shop(mail, pay)
+    async with answering(turns, handler_of(chain(MessagesState, shop.graph))):
+        assert (await ask(turns, "do mail pay", "failed"))["attempt"] == 1
+        await ask(turns, "well?")
+    assert (shop.runs, shop.model.prompts[-1]) == (["mail"], ["do mail pay", "Wait", "paid", "well?"])
+
+
+async def test_a_turn_s_id_replaces_no_message(turns: Turns) -> None:
+    shop = Shop()
+    rules = chain(MessagesState, lambda _: {"messages": [SystemMessage("rules", id="system")]})
+    async with answering(turns, handler_of(chain(MessagesState, shop.graph, rules))):
+        await ask(turns, "one")
+        await ask(turns, "two", id="system")
+    assert shop.model.prompts[-1] == ["one", "re one", "rules", "two"]
 
 
 async def test_an_image_arrives_as_one_and_a_refused_one_fails_no_later_turn(turns: Turns) -> None:

@@ -32,6 +32,7 @@ class _Scope:
     # The ids of the tasks that a call is inside of, outermost first.
     tasks: tuple[str, ...] = ()
     is_hidden: bool = False
+    is_in_tool: bool = False
 
 
 class Answer(BaseCallbackHandler):
@@ -43,6 +44,7 @@ class Answer(BaseCallbackHandler):
         self._turn, self._messages, self._earlier_ids = turn, messages, earlier_ids
         self._soon = asyncio.get_running_loop().call_soon_threadsafe
         self.parts: asyncio.Queue[Part | None] = asyncio.Queue()
+        # Those of models outside tools.
         self.model_errors: list[BaseException] = []
         self._scopes: dict[UUID | None, _Scope] = {}
         self._task_scopes: dict[str, _Scope] = {}
@@ -98,14 +100,15 @@ class Answer(BaseCallbackHandler):
         for part in parts:
             self.parts.put_nowait(part)
 
-    def _enter(self, is_hidden: bool, run_id: UUID, parent_run_id: UUID | None = None, **more: Any) -> None:
+    def _enter(self, is_tool: bool, run_id: UUID, parent_run_id: UUID | None = None, **more: Any) -> None:
         outer, metadata = self._scopes.get(parent_run_id, _Scope()), more.get("metadata") or {}
         tasks, task = outer.tasks, metadata.get("langgraph_checkpoint_ns", "").rpartition(":")[2]
         if task and task not in tasks:
             self._task_scopes[task], tasks = outer, (*tasks, task)
-        is_hidden |= TAG_NOSTREAM in (more.get("tags") or ())
+        # LangChain's own middleware gives its models' calls an `lc_source`.
+        is_hidden = is_tool or TAG_NOSTREAM in (more.get("tags") or ()) or "lc_source" in metadata
         is_hidden |= metadata.get("langgraph_node", "").endswith(_HOOKS)
-        self._scopes[run_id] = _Scope(tasks, is_hidden or outer.is_hidden)
+        self._scopes[run_id] = _Scope(tasks, is_hidden or outer.is_hidden, is_tool or outer.is_in_tool)
 
     def on_chain_start(self, *_: Any, **call: Any) -> None:
         self._enter(False, **call)
@@ -132,7 +135,8 @@ class Answer(BaseCallbackHandler):
                 self._soon(self._add_usage, usage)
 
     def on_llm_error(self, error: BaseException, *, run_id: UUID, **_: Any) -> None:
-        self.model_errors.append(error)
+        if not self._scopes.get(run_id, _Scope()).is_in_tool:
+            self.model_errors.append(error)
         self._soon(self._end_stream, run_id)
 
     def _add_usage(self, usage: dict[str, int]) -> None:

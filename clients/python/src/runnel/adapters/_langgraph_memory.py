@@ -38,7 +38,7 @@ class Memory:
         memory = cls()
         for earlier in turn.history:
             memory._take(earlier, name)
-        memory.messages[""].append(HumanMessage(_content.for_langchain(turn.content), id=turn.id))
+        memory.messages[""].append(_asked(turn.content, turn.id))
         return memory
 
     def _take(self, turn: TurnState, name: str) -> None:
@@ -51,7 +51,7 @@ class Memory:
         # A run that is retried gives its beginning and its changes again.
         changes = [it for record in {it[-1][0]: it for it in records}.values() for it in record]
         if changes[-1:] == [["end"]]:
-            self.messages[""].append(HumanMessage(_content.for_langchain(turn["content"]), id=turn["id"]))
+            self.messages[""].append(_asked(turn["content"], turn["id"]))
         else:
             self.messages[""] += _messages_in(turn)
         for change in changes:
@@ -112,6 +112,11 @@ class Memory:
                     yield ["set", namespace, key, tree]
 
 
+def _asked(content: Any, turn_id: str) -> HumanMessage:
+    """A page chooses the turn's id, and must not replace a message of the graph's by that."""
+    return HumanMessage(_content.for_langchain(content), id=f"turn:{turn_id}")
+
+
 def _are_messages(value: Any) -> bool:
     return isinstance(value, list) and all(isinstance(it, BaseMessage) for it in value)
 
@@ -167,7 +172,7 @@ def _mended(messages: Sequence[BaseMessage], turn_id: str) -> list[BaseMessage]:
 
 def _messages_in(turn: TurnState) -> list[BaseMessage]:
     content, parts = _content.of_earlier_turn(turn)
-    messages: list[BaseMessage] = [HumanMessage(_content.for_langchain(content), id=turn["id"])]
+    messages: list[BaseMessage] = [_asked(content, turn["id"])]
     for index, part in enumerate(parts):
         if not _parts.is_break(part):
             _add(part, messages, f"{turn['id']}/{index}")

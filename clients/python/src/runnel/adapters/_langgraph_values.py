@@ -85,6 +85,8 @@ class Codec:
         }
 
     def encode(self, value: Any, shares: bool = True) -> Tree:
+        if type(value) is int and value.bit_length() > 63:
+            return ["int", hex(value)]
         if value is None or type(value) in (bool, int, float, bytes):
             return value
         if isinstance(value, enum.Enum):
@@ -129,6 +131,8 @@ class Codec:
         if tag == "send":
             node, argument, timeout = map(self.decode, rest)
             return Send(node, argument, timeout=timeout)
+        if tag == "int":
+            return int(rest[0], 16)
         if tag == "plain":
             return _STRICT.loads_typed(("msgpack", rest[0]))
         return _COLLECTIONS[tag](map(self.decode, rest))

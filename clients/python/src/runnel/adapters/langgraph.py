@@ -26,6 +26,7 @@ from ._json import as_json
 from ._langgraph_answer import Answer
 from ._langgraph_memory import Memory
 from ._langgraph_saver import Saver
+from ._langgraph_siblings import Siblings
 from ._langgraph_threads import MESSAGES, Thread
 from ._langgraph_values import Codec, copy_of
 from ._rate_limits import postpone_if_limited
@@ -112,7 +113,7 @@ class _GraphRun:
         self._graph: Graph = graph.copy({"checkpointer": self._saver})
         place: Any = {"configurable": {"thread_id": turn.id, "turn": turn}}
         self._place, self._thread = place, Thread(self._graph, place)
-        self._config = merge_configs(config, place, {"callbacks": [self.answer]})
+        self._config = merge_configs(config, place, {"callbacks": [self.answer, Siblings()]})
 
     async def finish(self, input: Mapping[str, Any], timeout: Duration) -> dict[str, dict[str, Any]]:
         """Runs the graph to its end, and gives its state and its subgraphs' by their namespaces."""
@@ -165,8 +166,10 @@ class _GraphRun:
                 async for _ in events:
                     pass
         except Exception as error:
-            postpone_if_limited(error, self._turn.attempt)
-            await self._restart_if_refused(error)
+            # A new attempt repeats the node. After any other error, that may have had its effect.
+            if error in self.answer.model_errors:
+                postpone_if_limited(error, self._turn.attempt)
+                await self._restart_if_refused(error)
             raise
         self.answer.end_streams()
         if not self.answer.is_right:
@@ -175,11 +178,7 @@ class _GraphRun:
     async def _restart_if_refused(self, error: Exception) -> None:
         """Goes on without the earlier turns' images, or they would fail every turn."""
         is_refusal = isinstance(error, ValueError) or _content.is_refusal(error)
-        if (
-            is_refusal
-            and error in self.answer.model_errors
-            and self.memory.without_earlier_media() != self.memory
-        ):
+        if is_refusal and self.memory.without_earlier_media() != self.memory:
             log.warning("a model has refused its input, and is asked again without earlier images: %s", error)
             await self._turn.step(self._refusal_step, lambda: True)
             raise Restart from error
