@@ -217,10 +217,16 @@ async def test_a_large_turn_that_was_cut_short_is_completed(
     gate: Gate, client: runnel.Client, topic: str, turns: Turns, spawn: Spawn
 ) -> None:
     parts = [{"type": "text", "text": "x" * 2_500_000}, {"type": "tool_result", "result_step": "a"}]
-    large = line("large", parts=parts, results={"a": "y" * 900_000}, replies={"b": "z" * 900_000}, title="T")
+    large = line(
+        "large", text=None, parts=parts, results={"a": "y" * 900_000}, replies={"b": "z" * 900_000}, title="T"
+    )
     spawn(turns.serve(agent))
     importing = asyncio.ensure_future(gate.turns.import_([large]))
-    gate.before(rb'"imported"', gate.client.close)
+
+    async def crash() -> None:
+        gate.client.abort()
+
+    gate.before(rb'"imported"', crash)
     with pytest.raises(runnel.Error):
         await importing
     assert await statuses(turns) != ["completed"] and not (await group_of(client, topic)).unread
@@ -229,6 +235,23 @@ async def test_a_large_turn_that_was_cut_short_is_completed(
     assert (await turns.import_([large, line("next")]))["stored"] == 2
     exported = json.loads((await lines_of(turns, "c"))[0])
     assert all(exported[name] == large[name] for name in ("parts", "results", "replies"))
+
+
+async def test_the_largest_message_comes_through_with_a_trimmed_parent(
+    turns: Turns, other: Turns, spawn: Spawn
+) -> None:
+    spawn(turns.serve(agent))
+    await ends(turns, "c", "?")
+    await ends(turns, "c", "x" * ((1 << 20) - 108))
+    await other.import_([json.loads((await lines_of(turns))[1]) | {"may_lack_parent": True}])
+    assert await shown(other, "c") == (await shown(turns, "c"))[1:]
+
+
+async def test_a_result_in_a_part_stays_private(turns: Turns) -> None:
+    part = {"type": "tool_result", "result": "secret", "result_step": "s"}
+    await turns.import_([line("x", parts=["!", part])])
+    assert "secret" not in json.dumps(await turns.read("c"))
+    assert json.loads((await lines_of(turns))[0])["results"] == {"s": "secret"}
 
 
 async def test_a_trim_goes_by_the_original_times(turns: Turns, other: Turns) -> None:
@@ -257,12 +280,13 @@ async def test_a_trim_goes_by_the_original_times(turns: Turns, other: Turns) -> 
         (line("x", status="running"), "`status` must be"),
         (line("x", parent="later"), 'the parent "later"'),
         (line("x", parts=[{"text": "?"}]), "`parts`"),
+        (line("x", parts=[]), "`text` differs"),
         (line("x", text=1), "`text` must be a string"),
         (line("x", title="t" * 256), "a title"),
         (line("x", "a/.conversations"), "may not end in"),
         (line("x", content="?" * (1 << 20)), "must fit"),
     ],
-    ids=range(17),
+    ids=range(18),
 )
 async def test_a_bad_line_is_named_and_the_earlier_ones_are_stored(
     bad: Any, cause: str, turns: Turns

@@ -95,6 +95,11 @@ impl Part {
         Fields::of(&self.head).kind() == "tool_result"
     }
 
+    /// The `result` that it has itself, unless that is null.
+    pub fn result(&self) -> Option<Json> {
+        Fields::of(&self.head).get::<Option<Json>>("result")?
+    }
+
     pub fn with_result(&self, result: &Json) -> Part {
         let mut fields: BTreeMap<String, Json> = serde_json::from_str(&self.head).unwrap_or_default();
         fields.insert("result".into(), result.clone());

@@ -129,17 +129,27 @@ impl<'a> Unread<'a> {
         }
     }
 
-    fn take_answer(&mut self) -> Outcome<Answer> {
+    /// A handler's history has private results in its parts, and those move to `results`.
+    fn take_answer(&mut self, results: &mut BTreeMap<String, Json>) -> Outcome<Answer> {
         let text = self.take::<&RawValue>("text")?;
         if text.is_some_and(|text| !text.get().starts_with('"')) {
             return bad("`text` must be a string");
         }
         let mut answer = Answer::default();
         for part in self.take::<Vec<&RawValue>>("parts")?.unwrap_or_else(|| Vec::from_iter(text)) {
-            let Some(part) = Part::parse(part.get()) else {
+            let Some(mut part) = Part::parse(part.get()) else {
                 return bad("each of `parts` must be a string, or an object with a `type`");
             };
+            if let Some((step, result)) = part.result_step().and_then(|step| Some((step, part.result()?))) {
+                results.entry(step).or_insert(result);
+                part = part.with_result(&Json::null());
+            }
             answer.push(part);
+        }
+        let own = format!("\"{}\"", String::from_iter(answer.parts().iter().filter_map(Part::visible_text)));
+        let decoded = |json: &str| serde_json::from_str::<String>(json).map_err(|_| json.to_owned());
+        if text.is_some_and(|text| text.get() != own && decoded(text.get()) != decoded(&own)) {
+            return bad("`text` differs from the text of `parts`; give only one of them");
         }
         Ok(answer)
     }
@@ -168,17 +178,18 @@ impl<'a> Unread<'a> {
         for name in IGNORED {
             self.0.remove(name);
         }
+        let mut results = self.take("results")?.unwrap_or_default();
         Ok(Finished {
             id: self.require("id")?,
             parent: self.take_nullable("parent")?,
             may_lack_parent: self.take("may_lack_parent")?.unwrap_or(false),
             content: self.require("content")?,
             status,
-            answer: self.take_answer()?,
+            answer: self.take_answer(&mut results)?,
             resumed: self.take("resumed")?,
             replies: self.take("replies")?.unwrap_or_default(),
             begun: self.take("steps")?.unwrap_or_default(),
-            results: self.take("results")?.unwrap_or_default(),
+            results,
             usage: self.take("usage")?.unwrap_or_default(),
             error: self.take("error")?,
             origin: self.take_origin(now)?,

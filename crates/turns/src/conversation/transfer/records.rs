@@ -28,10 +28,17 @@ impl Finished {
     fn to_records(&self, previous: &Option<String>, room: usize) -> Vec<Send> {
         let of_type = |kind| Object::of_type(kind).with("id", &self.id);
         let message = of_type("message").with_raw("content", &[self.content.get()]);
-        let mut records =
-            vec![outgoing(message.with_some("parent", self.parent.as_ref().filter(|it| *it != previous)))];
-        if self.origin.attempt > 0 || self.begun.len() + self.results.len() + self.replies.len() > 0 {
-            records.push(outgoing(of_type("start").with("epoch", IMPORT_EPOCH)));
+        let parent = self.parent.as_ref().filter(|it| *it != previous);
+        let with_parent = message.clone().with_some("parent", parent);
+        // The largest message that can be sent leaves no room for a parent, which a `start` can give too.
+        let late_parent = parent.filter(|_| with_parent.bytes() > room);
+        let mut records = vec![outgoing(if late_parent.is_some() { message } else { with_parent })];
+        let has_run =
+            self.origin.attempt > 0 || self.begun.len() + self.results.len() + self.replies.len() > 0;
+        if has_run || late_parent.is_some() {
+            records.push(outgoing(
+                of_type("start").with("epoch", IMPORT_EPOCH).with_some("parent", late_parent),
+            ));
         }
         records.extend(self.begun.iter().map(|step| outgoing(of_type("begin").with("name", &step.name))));
         // A finished turn keeps only the results that its parts name.
