@@ -171,6 +171,23 @@ test("a tool may postpone or fail its turn, and the tool beside it is not repeat
   equal(stage.prompts.length, 1);
 });
 
+test("a later turn knows of a call that has ended beside one that failed its turn", async (t) => {
+  const stage = await Stage.open(t, cluster.servers, (prompt) =>
+    questionIn(prompt) === "Go" ? [{ call: "picky" }, { call: "pay" }] : ["Fine."],
+  );
+  await stage.serve((turn) => {
+    const picky = noting([], "picky", { execute: () => Promise.reject(new Fail("No credit.")) });
+    // The read lets the other call fail first.
+    const pay = noting([], "pay", { execute: () => stage.turns.read("c").then(() => "paid") });
+    return run(turn, { model: stage.model, tools: { picky, pay } });
+  });
+  await stage.turns.send("c", "Go");
+  await stage.reaches("c", "failed");
+  await stage.turns.send("c", "Next");
+  await stage.reaches("c", "completed");
+  deepEqual(resultsIn(stage.prompts[1]!), ["paid"]);
+});
+
 test("a lasting 429 postpones the turn for its Retry-After, and a passing one does not", async (t) => {
   const runs: string[] = [];
   let refusals = 1;

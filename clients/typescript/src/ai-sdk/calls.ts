@@ -178,6 +178,10 @@ export class Calls {
     await Promise.allSettled(this.#outcomes.values());
   }
 
+  storedOutcomeOf(id: string): Outcome | undefined {
+    return this.has(id) ? (this.turn.steps.get(this.#nameOf("tool", id)) as Outcome | undefined) : undefined;
+  }
+
   /** A person's refusal stands, even if the tool needs no approval any more. */
   #settle(id: string, make: () => Outcome | Promise<Outcome>): Promise<Outcome> {
     if (!this.#outcomes.has(id)) {

@@ -114,6 +114,7 @@ class Run {
     const held: Part[] = [];
     for await (const part of this.#rounds()) {
       if (part) held.push(part);
+      if (part?.type === "tool_result") this.#isPlayingBack &&= this.#begun < this.#responses.stored;
       if (!this.#isPlayingBack) yield* held.splice(0);
     }
     yield* held;
@@ -177,11 +178,7 @@ class Run {
           this.#begun++;
         }
         const part = await this.#partOf(event, round);
-        if (
-          this.#begun >= this.#responses.stored &&
-          (event.type === "finish-step" || part?.type === "tool_result")
-        )
-          this.#isPlayingBack = false;
+        if (event.type === "finish-step") this.#isPlayingBack &&= this.#begun < this.#responses.stored;
         if (part?.type === "text") {
           if (isNewResponse && this.#isMidWord) yield { type: "text", text: "\n\n", break: true };
           [isNewResponse, this.#isMidWord] = [false, /\S/.test(part.text!.slice(-1))];
@@ -194,6 +191,11 @@ class Run {
       if (last.finishReason !== "stop" && last.finishReason !== "tool-calls") round.open.clear();
     } catch (error) {
       await calls.idle();
+      // Later turns must know of the calls that have ended meanwhile, or the model would make them again.
+      for (const id of round.open.keys()) {
+        const outcome = calls.storedOutcomeOf(id);
+        if (outcome) yield this.#resultOf(id, outcome);
+      }
       throw error;
     } finally {
       ending.abort();
