@@ -184,7 +184,9 @@ impl Standing {
         let is_unblocked =
             !machine.is_disk_bad || witness_lists(member).all(|it| 2 * count(it, records) > it.len());
         let can_start = machine.writes() && has_answers && has_records && is_unblocked && !member.dead;
-        self.has_started |= track(&mut self.could_start_since, can_start, now) >= Some(SETTLED_AFTER);
+        // An empty disk that waits for a leader makes no first write, so it still needs those witnesses later.
+        let does_start = can_start && !provisional.contains(&node);
+        self.has_started |= track(&mut self.could_start_since, does_start, now) >= Some(SETTLED_AFTER);
         let is_witnessed = machine.runs && has_records && (self.has_started || can_start);
         let witnessed_for = track(&mut self.witnessed_since, is_witnessed && machine.writes(), now);
 

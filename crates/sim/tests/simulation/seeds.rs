@@ -252,3 +252,16 @@ fn a_seed_replays_identically_and_no_other_does() {
         assert_ne!(first.digest, simulate(seed + 1).digest);
     }
 }
+
+/// An empty node waits for a leader, and then loses so many witnesses that it could not make its first write (journal 4220).
+#[test]
+fn status_may_blame_the_witnesses_of_an_empty_node_that_has_yet_to_write() {
+    simulate(COLD + SPLITTING + LASTING + 423_031);
+}
+
+/// A known issue. The probes' own log uses up a node's spare room before its next checkpoint is due (journal 4220).
+#[test]
+#[should_panic(expected = "repair has stopped probe")]
+fn a_short_disk_reclaims_its_garbage_before_it_refuses_sends() {
+    simulate(TAILING + CROWDED + 423_024);
+}
