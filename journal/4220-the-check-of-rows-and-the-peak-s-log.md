@@ -26,6 +26,7 @@ In a *mixed* run every start of a node changes between `388f9cfb` and this build
 | | `chaos` at 0.3 with zones and TLS, 12 | 39 | 1,575,902 | not counted | |
 
 These held too, and the audit caught all of its plants: `overload` and `features-under-faults` on `81cb56b5` and `4ea7cf5a` (6, 10, 25, 27), `full` on `8b1f1324` (19), and `secured` and `erasure-under-faults` on `81cb56b5` (5, 9).
+On `4ea7cf5a`, so did `salvage` (29), `faults` with splits (30), and a rolling upgrade from `388f9cfb` with a finalize under a tenth of its load (28).
 The two cases used the Python client of an earlier build.
 
 ## The simulator
@@ -51,15 +52,15 @@ About 4,100 fresh seeds ran over 25 families, each batch crossed at random with 
 | `b8e924c6`, a mutant's new aim | Right. The old one changed nothing, since a record is opened only when it is unsaved and unread. |
 | `e7e69ae2`, a failing bucket | Its assertions are the same, but its server now starts during the failure. |
 
-These were read, and not run with planted bugs.
+These were only read. The mutant `row-needs-no-right` was planted: its test fails with it and passes without, and the secure run's client without a grant got its sends through.
 
 The audit's act `secured` failed at first, and must have since there has been an audit log. It wanted `timestamp` and `level` in every line of a node's output. It now wants each kind of line to have its own fields, and the same seed passes.
 `chaos` with `access_tokens` reports each operator's call as a violation, since its tokens lack `admin`. That run, seed 3, showed only those among its first twenty, and its history held.
 
 ## Not covered
 
-- A finalize under this load, restores, salvages and buckets on real nodes. The processes' own tests and the seeds have those.
+- A finalize beside overlapping faults, and buckets on real nodes. The processes' own tests and the seeds have those.
 - A loss of power on a real device during direct writes. The very busy runs had large messages, and none had a million sends a second.
 - Waits, beyond what `chaos` and the two acts judge. Nothing about handovers has changed in the end.
 - HTTP, batches, turns, exports, and the Python, TypeScript and Go clients beyond what the acts use. Bodies were random, so packing left little of them out.
-- Any commit after `4ea7cf5a`.
+- Any commit after `4ea7cf5a`. Up to `cd9f88ea` none changes the broker.
