@@ -69,7 +69,9 @@ impl StoppedFolder {
 
 /// Copies the index's small files, and links its tables, which are never written again.
 fn mirror_index(original: &Path, mirror: &Path) -> io::Result<()> {
-    fs::create_dir_all(mirror.join(TABLES_FOLDER))?;
+    // No parent is made, since a signal may just have had the scratch folder removed.
+    fs::create_dir(mirror)?;
+    fs::create_dir(mirror.join(TABLES_FOLDER))?;
     for entry in fs::read_dir(original)? {
         let entry = entry?;
         if entry.path().is_file() {
