@@ -21,8 +21,8 @@ __all__ = ["page"]
 ADMIN = "--admin --topic *"
 BODY = "a-private-body"
 OPEN = ["GET /healthz", "GET /readyz", "GET /", "GET /console/main.js", "GET /v1/openapi.json"]
-# These go by a channel's rights, and the Rust tests `stream_access` and `http_calls` try them.
-STREAMS = {"/v1/stream/{*channel}", "/v1/topics/{topic}/{*channel}"}
+# These go by a channel's rights, and the Rust tests of streams, calls and batches try them.
+STREAMS = {"/v1/stream/{*channel}", "/v1/topics/{topic}/{*channel}", "/v1/batch"}
 NAMED = "?topic=default&name=alice/chat"
 GUARDED = ["GET /metrics", "GET /api/cluster", "POST /api/skip", "POST /api/resume", "POST /api/suspend"]
 GUARDED += [f"GET /api/{route}{NAMED}" for route in ["search", "channel", "turns", "messages"]]

@@ -6,6 +6,7 @@ use std::net::SocketAddr;
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 use std::process::Stdio;
+use std::time::Duration;
 
 use futures_util::future::{join_all, try_join_all};
 use runnel_auth::{Action, Grant};
@@ -287,8 +288,12 @@ async fn the_founding_has_a_line() {
     let lines = || matching(&output(&guarded), &json!({ "call": "init", "node_certificate": true }));
     until("the founding has a line", async || !lines().is_empty()).await;
     for line in lines() {
-        let of_node = lines().into_iter().filter(|it| it["node"] == line["node"]);
-        assert!(of_node.count() <= guarded.cluster.init_tries, "a call has two lines: {line}");
+        // One command offers the description again after a pause of 50 ms, until the founder has taken it.
+        let time = |it: &Value| humantime::parse_rfc3339(it["time"].as_str().unwrap()).unwrap();
+        let pause = time(&line)..time(&line) + Duration::from_millis(50);
+        let at_once =
+            lines().into_iter().filter(|it| it["node"] == line["node"] && pause.contains(&time(it)));
+        assert!(at_once.count() <= guarded.cluster.init_tries, "a call has two lines: {line}");
         assert!(line["detail"]["cluster"] == format!("{id:016x}") && line["address"].is_string(), "{line}");
     }
 }
