@@ -122,6 +122,7 @@ When you add an entry, add one line for it to the list where it belongs.
 
 ## Latency and CPU
 
+- [4060](4060-long-segments-must-fit-the-reserve.md) Segments of 128 MiB could not be reclaimed on a full disk, so a peak makes them of 64.
 - [4054](4054-what-stands-between-three-nodes-and-3m.md) The table again: 2M at a p99 of 26 ms, and the disk that stops three nodes at 2.8M.
 - [4053](4053-the-pass-over-the-clients-in-slices.md) A worker serves its clients 0.3 ms at a time, so that commits wait for shorter steps.
 - [4052](4052-a-very-busy-log-bypasses-the-page-cache.md) A log of 96 MiB a second writes directly, since fresh page cache stalls a virtual machine.

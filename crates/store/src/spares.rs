@@ -25,8 +25,9 @@ const MAX_READY: usize = 4;
 const MAX_READY_WHEN_BUSY: usize = 64;
 /// It gets them only if so many times their size is free, since nothing else counts on the room that spares hold.
 const AMPLE_ROOM: u64 = 4;
-/// A long segment has so many times the usual size.
-const LONG_FACTOR: u32 = 4;
+/// A long segment has so many times the usual size. The disk may be full by the time that it is reclaimed, and the reserve must
+/// then have room for twice its survivors (journal 4060).
+const LONG_FACTOR: u32 = 2;
 const ENDING: &str = ".spare";
 const RECYCLED: &str = "recycled-";
 

@@ -136,7 +136,7 @@ fn segments_are_long_only_while_the_log_is_very_busy_and_has_ample_room() {
         }
         longest.div_ceil(TINY.segment_bytes)
     };
-    assert_eq!([1, 0, 1, 0].map(&mut longest_after), [1, 4, 1, 4]);
+    assert_eq!([1, 0, 1, 0].map(&mut longest_after), [1, 2, 1, 2]);
     drive.set_capacity(1 << 20);
     assert_eq!(longest_after(0), 1);
 }

@@ -199,6 +199,28 @@ fn a_nearly_full_disk_says_so_and_recovers_by_itself() {
 }
 
 #[test]
+fn the_reserve_is_enough_to_reclaim_the_long_segments_of_a_peak() {
+    let usual = Options::default();
+    let min_free_bytes = usual.min_free_bytes / u64::from(usual.segment_bytes / TINY.segment_bytes);
+    let drive = Drive::new(0);
+    let options = Options { min_free_bytes, tunes_for_peaks: true, ..TINY };
+    let mut rig = Rig::new(drive.open(options).unwrap(), IDLE, 0);
+    for at in 0..1_000 {
+        rig.send(if at % 4 == 0 { "deleted" } else { "backlog" }, 900);
+        age(&mut rig, 1);
+    }
+    assert!(drive.files().iter().any(|&(_, length)| length > u64::from(TINY.segment_bytes) * 3 / 2));
+
+    // Another program takes all but the reserve.
+    let before = drive.used_bytes();
+    drive.set_capacity(before + min_free_bytes / 2);
+    rig.delete("deleted");
+    (0..10).for_each(|_| _ = age(&mut rig, 1_000));
+    assert!(drive.used_bytes() < before - before / 8, "{} of {before} are left", drive.used_bytes());
+    assert_eq!(rig.check(), 750);
+}
+
+#[test]
 fn a_crash_at_any_change_leaves_a_whole_checkpoint_with_all_that_it_holds() {
     for seed in 0..3 {
         for cut in 0.. {
