@@ -399,6 +399,7 @@ When you add an entry, add one line for it to the list where it belongs.
 - [4138](4138-large-messages-wait-for-the-log.md) Large messages wait in their sockets while the log is behind.
 - [4139](4139-packing-yields.md) Nothing is packed by or for a node whose input waits, or on a link where it saves little.
 - [4240](4240-a-graph-s-checkpoints-are-steps.md) A LangGraph graph's checkpoints are steps. A turn stores its changes of `messages`, and the other keys whole.
+- [4241](4241-a-graph-s-unknowns-get-safe-defaults.md) Only a public model streams, a reply is kept with its question, and a used id is refused.
 - [4250](4250-a-replay-must-not-change-what-was-approved.md) A replay must not change what was approved, nor repeat or lose what was done.
 - [4221](4221-reads-since-a-time-beside-streams.md) A message's doubt covers a nearly hidden leap and unheard slow links, and a cut is no round trip.
 - [4220](4220-the-check-of-rows-and-the-peak-s-log.md) Rows, mixed releases and a very busy log kept the promises on real nodes. Three fresh seeds failed.

@@ -105,7 +105,7 @@ class Shop:
             return "refunded"
 
         self.runs: list[Any] = []
-        self.model = Model(prompts=[])
+        self.model = langgraph.public(Model(prompts=[]))
         self.graph = create_agent(self.model, [look, refund, *more_tools], **options)
         self.handler = handler_of(self.graph)
 
@@ -224,7 +224,7 @@ async def test_a_subgraph_asks_twice_and_repeats_no_node(turns: Turns, memory: A
 
 @pytest.mark.parametrize("is_async", [True, False])
 async def test_a_graph_inside_a_tool_asks_remembers_and_is_not_shown(turns: Turns, is_async: bool) -> None:
-    model, seen = Model(prompts=[]), []
+    model, seen = langgraph.public(Model(prompts=[])), []
 
     def think(state: MessagesState) -> Any:
         seen.append(len(state["messages"]))
@@ -388,7 +388,7 @@ async def test_the_graph_s_own_changes_to_earlier_messages_last(turns: Turns, st
             return {"messages": [AIMessage("ok")]}
         first, second = state["messages"][:2]
         second.content = "changed"
-        return {"messages": [RemoveMessage(first.id), second]}
+        return {"messages": [RemoveMessage(first.id), second, state["messages"][-1]]}
 
     async with answering(turns, handler_of(chain(state, chain(state, lambda _: {}), edit))):
         assert [(await ask(turns, it))["text"] for it in ("one", "forget", "two")] == ["ok", "", "ok"]
@@ -396,7 +396,7 @@ async def test_the_graph_s_own_changes_to_earlier_messages_last(turns: Turns, st
 
 
 async def test_a_summary_replaces_the_history_and_is_not_shown(turns: Turns) -> None:
-    summarizer = Model(prompts=[])
+    summarizer = langgraph.public(Model(prompts=[]))
     shop = Shop(
         middleware=[SummarizationMiddleware(summarizer, trigger=("messages", 5), keep=("messages", 1))]
     )
@@ -407,8 +407,8 @@ async def test_a_summary_replaces_the_history_and_is_not_shown(turns: Turns) -> 
     assert (len(summarizer.prompts), shop.model.prompts[-1][1:]) == (1, ["three", "re three", "four"])
 
 
-async def test_text_that_is_no_message_is_taken_back_unless_it_was_hidden(turns: Turns) -> None:
-    model = Model(prompts=[])
+async def test_public_text_that_is_no_message_is_taken_back_unless_it_was_hidden(turns: Turns) -> None:
+    model = langgraph.public(Model(prompts=[]))
 
     async def route(state: MessagesState) -> Any:
         await model.ainvoke(SECRET, {"tags": state["messages"][-1].text.split()})
@@ -439,7 +439,7 @@ async def test_reasoning_streams_and_its_signature_comes_back(turns: Turns) -> N
                 chunk = AIMessageChunk([block], response_metadata={"model_provider": "anthropic"})
                 yield ChatGenerationChunk(message=chunk)
 
-    model = Thinker(prompts=[])
+    model = langgraph.public(Thinker(prompts=[]))
     async with answering(turns, handler_of(create_agent(model))):
         turn = await ask(turns, "one")
         await ask(turns, "two")
@@ -586,7 +586,7 @@ async def test_the_manual_s_server_asks_and_refunds(turns: Turns, monkeypatch: p
     [code] = re.findall(r"^```python\n(.*?)^```", page.read_text(), re.M | re.S)
     model, names = Model(prompts=[]), {}
     monkeypatch.setenv("MODEL", "stand-in")
-    monkeypatch.setattr("langchain.agents.factory.init_chat_model", lambda *_, **__: model)
+    monkeypatch.setattr("langchain.chat_models.init_chat_model", lambda *_, **__: model)
     exec(compile(code, page, "exec", dont_inherit=True), names)
     async with answering(turns, names["answer"]):
         await reply(turns, await ask(turns, "do refund:7", "waiting"), True)

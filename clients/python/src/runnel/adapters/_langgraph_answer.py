@@ -1,7 +1,7 @@
 """Makes a turn's answer of what a LangGraph graph does.
 
-The answer is the assistant's and the tools' messages that the graph's nodes have written to `messages`. What
-a model streams, or a subgraph has written so far, is shown in the hope that it will be among them.
+The answer is the assistant's and the tools' messages that the graph's nodes have written to `messages`. A
+subgraph that is itself a node shares that key. Nothing else is shown, but for what a public model streams.
 """
 
 from __future__ import annotations
@@ -14,15 +14,19 @@ from typing import Any
 from uuid import UUID
 
 from langchain_core.callbacks import BaseCallbackHandler
-from langchain_core.messages import AIMessage, BaseMessage, ToolMessage, convert_to_messages
+from langchain_core.messages import AIMessage, BaseMessage, HumanMessage, ToolMessage, convert_to_messages
 from langgraph.constants import TAG_NOSTREAM
+from langgraph.pregel import Pregel
 from langgraph.types import Overwrite
 
 from ..turns import Part, Turn
 from . import _parts
 from ._json import as_json
+from ._langgraph_threads import MESSAGES
 from ._messages import Messages
 
+# The tag of a model that `public` has made.
+PUBLIC = "runnel:public"
 # LangChain names a middleware's nodes so. Their models write summaries and verdicts.
 _HOOKS = (".before_agent", ".before_model", ".after_model", ".after_agent")
 
@@ -33,6 +37,7 @@ class _Scope:
     tasks: tuple[str, ...] = ()
     is_hidden: bool = False
     is_in_tool: bool = False
+    is_public: bool = False
 
 
 class Answer(BaseCallbackHandler):
@@ -40,8 +45,10 @@ class Answer(BaseCallbackHandler):
 
     run_inline = raise_error = True
 
-    def __init__(self, turn: Turn, messages: Messages, earlier_ids: Collection[str | None]) -> None:
-        self._turn, self._messages, self._earlier_ids = turn, messages, earlier_ids
+    def __init__(
+        self, graph: Any, turn: Turn, messages: Messages, earlier_ids: Collection[str | None]
+    ) -> None:
+        self._graph, self._turn, self._messages, self._earlier_ids = graph, turn, messages, earlier_ids
         self._soon = asyncio.get_running_loop().call_soon_threadsafe
         self.parts: asyncio.Queue[Part | None] = asyncio.Queue()
         # Those of models outside tools.
@@ -59,14 +66,34 @@ class Answer(BaseCallbackHandler):
         """Whether readers have been shown nothing but the answer."""
         return self._shown <= Counter(map(_gist, self._due()))
 
+    def shares_messages(self, namespace: str) -> bool:
+        """A graph that a node's code calls does not: that code decides what to pass on."""
+        graph = self._graph
+        for place in filter(None, namespace.split("|")):
+            graph = getattr(graph.nodes.get(place.partition(":")[0]), "bound", None)
+            if not (isinstance(graph, Pregel) and MESSAGES in graph.output_channels):
+                return False
+        return True
+
+    def check_ids(self, values: list[Any], is_shown: bool) -> None:
+        """Refuses what could be either an edit or an answer. What precedes a user's message is no answer."""
+        # Another graph's `messages` may hold anything.
+        for message in reversed(convert_to_messages(_items(values)) if is_shown else _items(values)):
+            if isinstance(message, HumanMessage):
+                return
+            if isinstance(message, AIMessage) and message.id in self._earlier_ids:
+                raise ValueError(
+                    f"an earlier turn has a message with the id {message.id!r}; give an answer a new id or "
+                    "none, and write an edit together with the user's message that follows it"
+                )
+
     def tasks_around(self, task: str) -> list[str] | None:
         """None if readers are not to see the task's messages."""
         scope = self._task_scopes.get(task, _Scope())
         return None if scope.is_hidden and scope.tasks else list(scope.tasks)
 
     def take_writes(self, task: str, within: list[str], values: list[Any]) -> None:
-        values = [it.value if isinstance(it, Overwrite) else it for it in values]
-        messages = convert_to_messages(it for v in values for it in (v if isinstance(v, list) else [v]))
+        messages = convert_to_messages(_items(values))
         self._written[task] = within, [it for it in messages if it.id not in self._earlier_ids]
 
     def catch_up(self) -> None:
@@ -108,7 +135,9 @@ class Answer(BaseCallbackHandler):
         # LangChain's own middleware gives its models' calls an `lc_source`.
         is_hidden = is_tool or TAG_NOSTREAM in (more.get("tags") or ()) or "lc_source" in metadata
         is_hidden |= metadata.get("langgraph_node", "").endswith(_HOOKS)
-        self._scopes[run_id] = _Scope(tasks, is_hidden or outer.is_hidden, is_tool or outer.is_in_tool)
+        is_hidden |= outer.is_hidden
+        is_public = PUBLIC in (more.get("tags") or ()) and not is_hidden
+        self._scopes[run_id] = _Scope(tasks, is_hidden, is_tool or outer.is_in_tool, is_public)
 
     def on_chain_start(self, *_: Any, **call: Any) -> None:
         self._enter(False, **call)
@@ -124,7 +153,7 @@ class Answer(BaseCallbackHandler):
         self._enter(True, **call)
 
     def on_llm_new_token(self, token: Any, *, chunk: Any = None, run_id: UUID, **_: Any) -> None:
-        if hasattr(chunk, "message") and not self._scopes[run_id].is_hidden:
+        if hasattr(chunk, "message") and self._scopes[run_id].is_public:
             self._soon(self._stream, run_id, _texts_of(chunk.message))
 
     def on_llm_end(self, response: Any, *, run_id: UUID, **_: Any) -> None:
@@ -156,6 +185,11 @@ class Answer(BaseCallbackHandler):
         """A node may leave a model's stream before its end."""
         for call in list(self._streams):
             self._end_stream(call)
+
+
+def _items(values: list[Any]) -> list[Any]:
+    values = [it.value if isinstance(it, Overwrite) else it for it in values]
+    return [it for value in values for it in (value if isinstance(value, list) else [value])]
 
 
 def _texts_of(message: BaseMessage) -> dict[str, str]:

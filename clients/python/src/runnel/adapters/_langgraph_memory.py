@@ -17,6 +17,7 @@ from langchain_core.messages import AIMessage, BaseMessage, HumanMessage, ToolMe
 
 from ..turns import Part, Turn, TurnState
 from . import _content, _parts
+from ._earlier_turns import beyond_history
 from ._langgraph_threads import MESSAGES
 from ._langgraph_values import Codec, Packer, Tree, is_same
 from ._step_log import Piece, pieces_of, texts_in
@@ -34,20 +35,28 @@ class Memory:
     messages: dict[str, list[BaseMessage]] = field(default_factory=lambda: {"": []})
 
     @classmethod
-    def of(cls, turn: Turn, name: str) -> Memory:
+    async def find(cls, turn: Turn, name: str) -> Memory:
+        """Looks further back if no turn in `history` has the graph's state."""
+        if any(_records_in(it, name) for it in reversed(turn.history)):
+            return cls.of(turn, name)
+        return cls.of(
+            turn, name, next((it for it in await beyond_history(turn) if _records_in(it, name)), None)
+        )
+
+    @classmethod
+    def of(cls, turn: Turn, name: str, beyond: TurnState | None = None) -> Memory:
+        """A turn from beyond `history` gives its state, but no messages."""
         memory = cls()
+        if beyond:
+            memory._take(beyond, name)
+            memory.messages = {it: [] for it in memory.messages}
         for earlier in turn.history:
             memory._take(earlier, name)
         memory.messages[""].append(_asked(turn.content, turn.id))
         return memory
 
     def _take(self, turn: TurnState, name: str) -> None:
-        own = [
-            it
-            for it in turn["parts"]
-            if it["type"] == _parts.GRAPH_STATE and it.get("name") == name and it.get("result")
-        ]
-        records = [Packer().unpack(text) for text in texts_in(it["result"] for it in own)]
+        records = [Packer().unpack(text) for text in _records_in(turn, name)]
         # A run that is retried gives its beginning and its changes again.
         changes = [it for record in {it[-1][0]: it for it in records}.values() for it in record]
         if changes[-1:] == [["end"]]:
@@ -110,6 +119,11 @@ class Memory:
                     yield from _differences(namespace, self.messages.get(namespace, []), messages)
                 elif (tree := _CODEC.encode(value)) != before.get(key) or key not in before:
                     yield ["set", namespace, key, tree]
+
+
+def _records_in(turn: TurnState, name: str) -> list[str]:
+    own = (it for it in turn["parts"] if it["type"] == _parts.GRAPH_STATE and it.get("name") == name)
+    return list(texts_in(it["result"] for it in own if it.get("result")))
 
 
 def _asked(content: Any, turn_id: str) -> HumanMessage:

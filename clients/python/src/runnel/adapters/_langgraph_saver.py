@@ -16,6 +16,7 @@ from langgraph.checkpoint.base import WRITES_IDX_MAP, BaseCheckpointSaver, Check
 from langgraph.checkpoint.serde.types import _TranscriptWrite
 
 from ._langgraph_answer import Answer
+from ._langgraph_questions import RESUME, Replies
 from ._langgraph_threads import INTERRUPT, MESSAGES, NO_OUTPUT
 from ._langgraph_values import Codec, Packer, Tree
 from ._step_log import StepLog
@@ -47,6 +48,8 @@ class Saver(BaseCheckpointSaver[int]):
         self._places: defaultdict[tuple[str, str], _Checkpoint] = defaultdict(_Checkpoint)
         # The ids of the interrupts whose tasks have taken their replies, and have asked again.
         self.passed_interrupts: set[str] = set()
+        # What each interrupt has asked first, by its id. That is what is shown, in every attempt.
+        self.questions: dict[str, Any] = {}
         self._packer = Packer()
         self._unstored: list[Json] = []
         self._storing = asyncio.Lock()
@@ -98,13 +101,21 @@ class Saver(BaseCheckpointSaver[int]):
             # The task has failed or was cancelled, and no node handles that. It will run again.
             return
         is_input = task_path.endswith(", __start__")
+        namespace = config["configurable"]["checkpoint_ns"]
+        is_shown = not is_input and self._answer.shares_messages(namespace)
+        if not is_input:
+            try:
+                self._answer.check_ids([it for channel, it in writes if channel == MESSAGES], is_shown)
+            except ValueError as error:
+                self._failure = error
+                raise
         self._add(
-            namespace=config["configurable"]["checkpoint_ns"],
+            namespace=namespace,
             id=config["configurable"]["checkpoint_id"],
             task=task_id,
             path=task_path,
             writes=[[channel, self._codec.encode(value)] for channel, value in writes],
-            within=None if is_input else self._answer.tasks_around(task_id),
+            within=self._answer.tasks_around(task_id) if is_shown else None,
         )
         if not is_input:
             await self._store()
@@ -120,6 +131,12 @@ class Saver(BaseCheckpointSaver[int]):
         checkpoint["channel_values"] = {key: decode(it) for key, it in found.values.items()}
         order = sorted(found.writes, key=lambda it: writes_sort_key(*it))
         writes = [(it[1], found.writes[it][0], decode(found.writes[it][1])) for it in order]
+        # A task that has asked gets its list even if that is empty: LangGraph adds the next reply to it.
+        replies = {task: Replies() for task, channel, _ in writes if channel == INTERRUPT}
+        replies |= {task: Replies(value) for task, channel, value in writes if channel == RESUME}
+        writes = [it for it in writes if it[1] != RESUME] + [
+            (task, RESUME, it) for task, it in replies.items()
+        ]
         parent = self._config(namespace, found.parent) if found.parent else None
         return CheckpointTuple(self._config(namespace, id), checkpoint, metadata, parent, writes)
 
@@ -178,6 +195,8 @@ class Saver(BaseCheckpointSaver[int]):
             return
         for index, (channel, value) in enumerate(entry["writes"]):
             key = entry["path"], entry["task"], WRITES_IDX_MAP.get(channel, index)
+            if channel == INTERRUPT:
+                self.questions = {it.id: it.value for it in self._codec.decode(value)} | self.questions
             if channel == INTERRUPT and key in own.writes:
                 old, new = (
                     {it.id for it in self._codec.decode(tree)} for tree in (own.writes[key][1], value)

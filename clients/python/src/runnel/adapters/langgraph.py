@@ -9,22 +9,24 @@ from __future__ import annotations
 import asyncio
 import contextlib
 from collections.abc import AsyncGenerator, Mapping
-from typing import Any
+from typing import Any, TypeVar
 
+from langchain_core.language_models import BaseChatModel
 from langchain_core.runnables import RunnableConfig
 from langchain_core.runnables.config import merge_configs
 from langgraph.channels import LastValue
 from langgraph.checkpoint.base import empty_checkpoint
 from langgraph.graph.state import CompiledStateGraph
-from langgraph.types import Command, Interrupt, StateSnapshot
+from langgraph.types import Command, StateSnapshot
 
 from .._limits import Duration
 from ..turns import Part, Turn
 from ..turns._attempt import DEFAULT_WAIT, Restart, log
 from . import _content, _parts
 from ._json import as_json
-from ._langgraph_answer import Answer
+from ._langgraph_answer import PUBLIC, Answer
 from ._langgraph_memory import Memory
+from ._langgraph_questions import Reply
 from ._langgraph_saver import Saver
 from ._langgraph_siblings import Siblings
 from ._langgraph_threads import MESSAGES, Thread
@@ -33,11 +35,20 @@ from ._rate_limits import postpone_if_limited
 from ._runs import Run
 from ._step_log import StepLog
 
-__all__ = ["run"]
+__all__ = ["public", "run"]
 
 Graph = CompiledStateGraph[Any, Any, Any, Any]
+Model = TypeVar("Model", bound=BaseChatModel)
 # The id of the checkpoint that a thread begins with, which stored checkpoints name as their parent.
 _FIRST_CHECKPOINT = "00000000-0000-6000-8000-000000000000"
+
+
+def public(model: Model) -> Model:
+    """Gives a copy of the model whose tokens stream to readers. No other model's do."""
+    if not isinstance(model, BaseChatModel):
+        raise TypeError(f"public takes a chat model, before any bind_tools, not a {type(model).__name__}")
+    # Unlike a config's tags, a model's own are not inherited by other calls.
+    return model.model_copy(update={"tags": [*(model.tags or ()), PUBLIC]})
 
 
 async def run(
@@ -63,12 +74,14 @@ async def run(
     """
     _check(graph, config or {})
     with Run(turn, "checkpoint", name) as own:
-        memory = Memory.of(turn, name)
         # The turn keeps the state that it begins with, since the earlier turns may be trimmed while it waits.
         beginning = StepLog(turn, lambda number: f"state-{own.prefix}{number}")
         if stored := beginning.texts():
+            memory = Memory.of(turn, name)
             memory.begin_with(stored[0])
-        elif not (memory.has_only_messages or own.step_name(1) in turn.steps):
+        elif own.step_name(1) in turn.steps:
+            memory = Memory.of(turn, name)
+        elif not (memory := await Memory.find(turn, name)).has_only_messages:
             await beginning.append(memory.beginning())
         for step in beginning.steps:
             yield {"type": _parts.GRAPH_STATE, "name": name, "result_step": step}
@@ -108,7 +121,7 @@ class _GraphRun:
         self._refusal_step = f"refused-{own.prefix}input"
         self.memory = memory.without_earlier_media() if self._refusal_step in turn.steps else memory
         self._codec = Codec(self.memory.messages)
-        self.answer = Answer(turn, own.messages, {it.id for it in memory.messages[""]})
+        self.answer = Answer(graph, turn, own.messages, {it.id for it in memory.messages[""]})
         self._saver = Saver(turn.id, StepLog(turn, own.step_name), self._codec, self.answer)
         self._graph: Graph = graph.copy({"checkpointer": self._saver})
         place: Any = {"configurable": {"thread_id": turn.id, "turn": turn}}
@@ -124,14 +137,15 @@ class _GraphRun:
             await self._advance(None)
         replies: dict[str, Any] = {}
         while interrupts := (state := await self._state()).interrupts:
-            if not (asked := {it.id: it for it in interrupts if it.id not in replies}):
+            if not (asked := dict.fromkeys(it.id for it in interrupts if it.id not in replies)):
                 raise RuntimeError("the graph has not taken the replies to its interrupts")
             # A wait ends the attempt, and readers must have the answer so far by then.
             await self.answer.parts.join()
-            for id, interrupt in asked.items():
+            for id in asked:
+                question = self._saver.questions[id]
                 name = f"interrupt-{self._own.prefix}{id}"
-                reply = await self._turn.wait(name, as_json(interrupt.value), timeout=timeout)
-                replies[id] = _resume_value(interrupt, reply)
+                reply = await self._turn.wait(name, as_json(question), timeout=timeout)
+                replies[id] = Reply(question, _resume_value(question, reply))
             # A graph may still show an interrupt that its subgraph has passed. LangGraph would give that
             # reply to the subgraph's next question.
             due = {id: replies[id] for id in asked.keys() - self._saver.passed_interrupts}
@@ -152,7 +166,7 @@ class _GraphRun:
         return await self._graph.aget_state(self._place)
 
     async def _advance(self, input: Any) -> None:
-        # The mode makes models stream. `Answer` hears their tokens, and knows which are inside tools.
+        # The mode makes models stream. `Answer` hears their tokens, and knows which are public.
         events: Any = self._graph.astream(
             input,
             self._config,
@@ -190,9 +204,9 @@ class _GraphRun:
         return {it: (await self._thread.memory(it, next(reversed(known[it]))))[1] for it in ran}
 
 
-def _resume_value(interrupt: Interrupt, reply: Any) -> Any:
+def _resume_value(question: Any, reply: Any) -> Any:
     """LangChain's `HumanInTheLoopMiddleware` wants a decision for each call, but a page may send a bool."""
-    match interrupt.value, reply:
+    match question, reply:
         case _, {"decisions": _}:
             return reply
         case {"action_requests": list(calls), "review_configs": _}, _:

@@ -93,6 +93,7 @@ class Turn:
     _key: str = field(default="", repr=False)
     # A turn that a test has made has none.
     _attempt: Attempt | None = field(default=None, repr=False)
+    _parent: str | None = field(default=None, repr=False)
     # The steps that this attempt has begun, each with what is set when it has ended.
     _begun: dict[str, asyncio.Event] = field(default_factory=dict, init=False, repr=False)
     # The results on their way. Cancelling a step does not call one back, so a repeat of the step awaits it.
@@ -272,6 +273,7 @@ class Attempt:
             replies=state["replies"],
             _key=described["key"],
             _attempt=self,
+            _parent=state["parent"],
         )
 
 

@@ -1,0 +1,119 @@
+"""What `langgraph.run` does where it cannot know what is public, what is meant, or what came before."""
+
+from __future__ import annotations
+
+import asyncio
+import json
+from collections.abc import AsyncIterator
+from typing import Any
+
+import pytest
+from conftest import answering, latest
+from langchain.agents import create_agent
+from langchain.agents.middleware import wrap_model_call
+from langchain_core.messages import AIMessage
+from langgraph.func import task
+from langgraph.graph import MessagesState
+from langgraph.types import interrupt
+from test_langgraph_run import SECRET, Model, Shop, State, ask, chain, handler_of, reply
+
+from runnel.adapters import langgraph
+from runnel.turns import Fail, Turn, Turns
+
+
+@pytest.mark.parametrize("kind", ["model", "agent", "guard"])
+async def test_a_private_model_reaches_no_reader(turns: Turns, kind: str) -> None:
+    model = Model(prompts=[])
+    private = create_agent(model)
+
+    async def node(_: Any) -> Any:
+        await (private.ainvoke({"messages": [SECRET]}) if kind == "agent" else model.ainvoke(SECRET))
+        await langgraph.public(model).ainvoke("you")
+        raise KeyError
+
+    async def guard(request: Any, _: Any) -> Any:
+        return await node(request)
+
+    guarded = create_agent(langgraph.public(model), middleware=[wrap_model_call(guard)])
+    async with answering(turns, handler_of(guarded if kind == "guard" else chain(MessagesState, node))):
+        turn = await ask(turns, "hello", "failed")
+    assert turn["text"] == "re you" and SECRET not in json.dumps(turn)
+
+
+async def test_an_unmarked_model_s_answer_comes_whole() -> None:
+    turn = Turn("c", "1", "hello", {}, [], 1, "")
+    parts = [it async for it in langgraph.run(create_agent(Model(prompts=[])), turn)]
+    assert [it for it in parts if isinstance(it, str)] == ["re hello"]
+    with pytest.raises(TypeError, match="chat model"):
+        langgraph.public(Model(prompts=[]).bind(stop=["."]))
+
+
+@pytest.mark.parametrize("place", ["node", "thread", "subgraph", "task"])
+@pytest.mark.parametrize("answered", [0, 1])
+async def test_a_reply_reaches_no_other_question(turns: Turns, place: str, answered: int) -> None:
+    questions, got = ["newsletter?", "cookies?"], set()
+
+    def in_thread(_: Any) -> None:
+        got.update((it, interrupt(it)) for it in questions)
+
+    async def node(_: Any) -> None:
+        in_thread(None)
+
+    async def with_task(_: Any) -> None:
+        await task(node)(None)
+
+    nodes = {"node": node, "thread": in_thread, "subgraph": chain(MessagesState, node), "task": with_task}
+    async with answering(turns, handler_of(chain(MessagesState, nodes[place]))):
+        turn = await ask(turns, "hello", "waiting")
+        if answered:
+            turn = await reply(turns, turn, True, "waiting")
+        # After a reply, the question that is waiting keeps its place.
+        questions[0] = "delete the account?"
+        assert (await reply(turns, turn, True, "failed"))["error"]["code"] == "question_changed"
+    assert got == ({("newsletter?", True)} if answered else set())
+
+
+@pytest.mark.parametrize("history", [0, 2])
+async def test_state_is_found_beyond_history_on_its_branch(turns: Turns, history: int) -> None:
+    seen = []
+
+    def note(state: State) -> Any:
+        seen.append((state["log"], [it.text for it in state["messages"]]))
+        return {"log": [state["messages"][-1].text]}
+
+    async def answer(turn: Turn) -> AsyncIterator[Any]:
+        if turn.content == "broke":
+            raise Fail("no credit")
+        async for part in langgraph.run(chain(State, note), turn):
+            yield part
+
+    server = asyncio.create_task(turns.serve(answer, history=history))
+    try:
+        await ask(turns, "one")
+        second = await ask(turns, "two")
+        await ask(turns, "aside")
+        await ask(turns, "broke", "failed", parent=second["id"])
+        for _ in range(2):
+            await ask(turns, "broke", "failed")
+        await ask(turns, "three")
+    finally:
+        server.cancel()
+        await asyncio.gather(server, return_exceptions=True)
+    assert seen[-1] == (["one", "two"], ["broke"] * history + ["three"])
+
+
+@pytest.mark.parametrize("place", ["node", "subgraph", "called"])
+@pytest.mark.parametrize("second", ["one", "two"])
+async def test_an_answer_with_a_used_id_is_refused(
+    turns: Turns, place: str, second: str, caplog: pytest.LogCaptureFixture
+) -> None:
+    def node(state: MessagesState) -> Any:
+        return {"messages": [AIMessage(state["messages"][-1].text, id="answer")]}
+
+    inner, shop = chain(MessagesState, node), Shop()
+    nodes = {"node": node, "subgraph": inner, "called": lambda state: inner.invoke(state)}
+    async with answering(turns, handler_of(chain(MessagesState, nodes[place], shop.graph))):
+        await ask(turns, "one")
+        await turns.send("c", second)
+        assert (await latest(turns, status="failed"))["text"] == ""
+    assert "the id 'answer'" in caplog.text and len(shop.model.prompts) == 1
