@@ -237,6 +237,41 @@ async def test_a_large_turn_that_was_cut_short_is_completed(
     assert all(exported[name] == large[name] for name in ("parts", "results", "replies"))
 
 
+@pytest.mark.parametrize("change", [{"content": "other"}, {"text": "other"}])
+async def test_a_different_turn_under_an_earlier_line_s_id_is_refused(
+    change: dict[str, Any], turns: Turns
+) -> None:
+    for _ in range(2):
+        with pytest.raises(runnel.Refused, match='line 4: an earlier line has the id "1"'):
+            await turns.import_([line(1), line(2), line(1), line(1) | change, line(3)])
+        assert [turn["id"] for turn in await turns.read("c")] == ["1", "2"]
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="only a stored turn's id is compared")
+async def test_a_different_turn_under_a_stored_id_is_refused(turns: Turns) -> None:
+    await turns.import_([line(1)])
+    with pytest.raises(runnel.Refused):
+        await turns.import_([line(1, text="other")])
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a worker takes it for a sent turn")
+async def test_a_large_turn_that_was_cut_short_is_completed_after_a_message(
+    gate: Gate, turns: Turns, spawn: Spawn
+) -> None:
+    async def crash() -> None:
+        gate.client.abort()
+
+    large = line("large", text="x" * 2_500_000)
+    gate.before(rb'"imported"', crash)
+    with pytest.raises(runnel.Error):
+        await gate.turns.import_([large])
+    spawn(turns.serve(agent))
+    await ends(turns, "c", "?")
+    await turns.import_([large])
+    if (await turns.read("c"))[0]["text"] != large["text"]:
+        pytest.fail("its answer is lost")
+
+
 async def test_the_largest_message_comes_through_with_a_trimmed_parent(
     turns: Turns, other: Turns, spawn: Spawn
 ) -> None:

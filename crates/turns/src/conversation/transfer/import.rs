@@ -103,6 +103,16 @@ pub async fn import(topic: Topic, Import { lines, first_line }: Import) -> Outco
     })
 }
 
+/// How many turns come before the first that has a different turn's id, and would be lost as its repeat.
+fn distinct(turns: &[(u64, &Finished)]) -> usize {
+    let mut by_id = BTreeMap::new();
+    let clash = turns.iter().position(|&(_, turn)| {
+        let first = by_id.entry(&turn.id).or_insert(turn);
+        first.content != turn.content || first.answer.parts() != turn.answer.parts()
+    });
+    clash.unwrap_or(turns.len())
+}
+
 fn workers(info: &ChannelInfo) -> Option<&GroupInfo> {
     info.groups.iter().find(|group| group.name == DEFAULT)
 }
@@ -152,9 +162,16 @@ impl Run {
                         Line::Turn(turn) => Some((*number, &**turn)),
                         _ => None,
                     }));
+                    let (turns, rest) = turns.split_at(distinct(&turns));
                     let before = self.counts.stored;
-                    self.store(&turns).await?;
+                    self.store(turns).await?;
                     self.counts.repeated += turns.len().saturating_sub(self.counts.stored - before);
+                    if let Some(&(number, Finished { id, .. })) = rest.first() {
+                        self.line = number;
+                        let why =
+                            format!("an earlier line has the id {id:?}, with another message or answer");
+                        return Err(refused(Code::BadRequest, why));
+                    }
                 }
             }
         }
