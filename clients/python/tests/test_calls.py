@@ -244,7 +244,7 @@ async def test_a_replay_outlasts_a_loop_that_is_busy_for_longer_than_the_timeout
 ) -> None:
     await client.append(topic, [str(number) for number in range(3_500)])
     async with Client(cluster.servers, timeout=5) as hasty:
-        seen = []
+        seen: list[int] = []
         async for message in hasty.replay(topic):
             if len(seen) == 1_500:
                 time.sleep(5.5)
