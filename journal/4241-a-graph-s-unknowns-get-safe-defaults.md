@@ -15,4 +15,6 @@
 - The export reads the whole conversation. That happens once after such a run of turns, but in every turn with `history=0`. It was not timed.
 - A subgraph that is itself a node still shows its messages as it writes them. Otherwise an agent's calls would be missing while it waits for their approval, and a stop would forget its tools' results.
 
+**A hang.** The callback that holds a failing node's error until its siblings end also held its retries, for ever if a sibling waited for its work. It now holds only the last failure. It reads the node's policies from LangGraph's frame, which it does not find for a node with a `timeout`. That node's retry is still held, for that long at most.
+
 **Left as it is.** A 429 inside a tool, or from a client that is not LangChain's, fails the turn. A postponement runs the node again, and nothing says what it had done before that request.

@@ -13,8 +13,8 @@ from langchain.agents import create_agent
 from langchain.agents.middleware import wrap_model_call
 from langchain_core.messages import AIMessage
 from langgraph.func import task
-from langgraph.graph import MessagesState
-from langgraph.types import interrupt
+from langgraph.graph import START, MessagesState, StateGraph
+from langgraph.types import RetryPolicy, interrupt
 from test_langgraph_run import SECRET, Model, Shop, State, ask, chain, handler_of, reply
 
 from runnel.adapters import langgraph
@@ -117,3 +117,45 @@ async def test_an_answer_with_a_used_id_is_refused(
         await turns.send("c", second)
         assert (await latest(turns, status="failed"))["text"] == ""
     assert "the id 'answer'" in caplog.text and len(shop.model.prompts) == 1
+
+
+@pytest.mark.parametrize("recovers", [True, False])
+async def test_a_retry_waits_for_no_other_node_but_a_last_failure_does(turns: Turns, recovers: bool) -> None:
+    tries, has_retried = [], asyncio.Event()
+
+    async def flaky(_: Any) -> None:
+        tries.append(None)
+        if len(tries) == 2:
+            has_retried.set()
+        if len(tries) == 1 or not recovers:
+            raise ConnectionError
+
+    async def pay(_: Any) -> Any:
+        await has_retried.wait()
+        # LangGraph would have cancelled this long before the broker has answered so often.
+        for _ in range(20):
+            await turns.read("c")
+        return {"messages": [AIMessage("paid")]}
+
+    policy = RetryPolicy(initial_interval=0, jitter=False, max_attempts=2)
+    graph = StateGraph(MessagesState).add_node(flaky, retry_policy=policy).add_node(pay)
+    async with answering(turns, handler_of(graph.add_edge(START, "flaky").add_edge(START, "pay").compile())):
+        assert (await ask(turns, "hello", "completed" if recovers else "failed"))["text"] == "paid"
+
+
+async def test_a_retried_task_gets_its_reply_again(turns: Turns) -> None:
+    got, policy = [], RetryPolicy(initial_interval=0, jitter=False)
+
+    @task(retry_policy=policy)
+    async def confirm() -> None:
+        got.append(interrupt({"sizes": {"S", "M"}, "row": (1, 2)}, response_schema=int))
+        if len(got) == 1:
+            raise ConnectionError
+
+    async def node(_: Any) -> None:
+        if interrupt("go?"):
+            await confirm()
+
+    async with answering(turns, handler_of(chain(MessagesState, node))):
+        await reply(turns, await reply(turns, await ask(turns, "hello", "waiting"), True, "waiting"), "7")
+    assert got == [7, 7]

@@ -7,11 +7,31 @@ its effect would be missing from a failed turn.
 from __future__ import annotations
 
 import asyncio
+import sys
+import traceback
+from collections.abc import Sequence
+from dataclasses import dataclass
 from typing import Any
 from uuid import UUID
 
 from langchain_core.callbacks import BaseCallbackHandler
 from langgraph.errors import GraphBubbleUp
+from langgraph.pregel._retry import _should_retry_on, arun_with_retry
+from langgraph.types import RetryPolicy
+
+
+@dataclass
+class _Try:
+    # The node's graph and step.
+    step: object
+    # Set once the node has failed for good, or has returned to that graph. All its tries share it.
+    ended: asyncio.Event
+    policies: Sequence[RetryPolicy]
+    earlier_tries: int
+
+    def is_retried(self, error: Exception) -> bool:
+        policy = next((it for it in self.policies if _should_retry_on(it, error)), None)
+        return policy is not None and self.earlier_tries + 1 < policy.max_attempts
 
 
 class Siblings(BaseCallbackHandler):
@@ -21,21 +41,34 @@ class Siblings(BaseCallbackHandler):
 
     def __init__(self) -> None:
         self._loop = asyncio.get_running_loop()
-        # Each node's graph and step, and what is set once the node has failed or returned to that graph.
-        self._nodes: dict[UUID, tuple[object, asyncio.Event]] = {}
+        self._tries: dict[UUID, _Try] = {}
+        self._ends: dict[asyncio.Task[Any], asyncio.Event] = {}
 
     def on_chain_start(self, *_: Any, run_id: UUID, parent_run_id: UUID | None = None, **more: Any) -> None:
         is_node = any(tag.startswith("graph:step:") for tag in more.get("tags") or ())
         if is_node and asyncio._get_running_loop() is self._loop and (task := asyncio.current_task()):
-            step = parent_run_id, more["metadata"]["langgraph_step"]
-            self._nodes[run_id] = step, (ended := asyncio.Event())
+            ended = self._ends.setdefault(task, asyncio.Event())
             task.add_done_callback(lambda _: ended.set())
+            step = parent_run_id, more["metadata"]["langgraph_step"]
+            self._tries[run_id] = _Try(step, ended, *_retries_of_caller())
 
     async def on_chain_error(self, error: BaseException, *, run_id: UUID, **_: Any) -> None:
-        if run_id not in self._nodes:
+        if (own := self._tries.get(run_id)) is None:
             return
-        step, own = self._nodes[run_id]
-        own.set()
-        if isinstance(error, Exception) and not isinstance(error, GraphBubbleUp):
-            while running := [it for of, it in self._nodes.values() if of == step and not it.is_set()]:
-                await running[0].wait()
+        if not isinstance(error, Exception) or isinstance(error, GraphBubbleUp):
+            own.ended.set()
+        # A retry must not be held, since the others may be waiting for its work.
+        elif not own.is_retried(error):
+            own.ended.set()
+            while running := [
+                it for it in self._tries.values() if it.step == own.step and not it.ended.is_set()
+            ]:
+                await running[0].ended.wait()
+
+
+def _retries_of_caller() -> tuple[Sequence[RetryPolicy], int]:
+    """The starting node's policies, and how often it has failed. LangGraph tells a callback neither."""
+    for frame, _ in traceback.walk_stack(sys._getframe()):
+        if frame.f_code is arun_with_retry.__code__:
+            return frame.f_locals["retry_policy"] or (), frame.f_locals["attempts"]
+    return (), 0
