@@ -5,8 +5,8 @@ use std::time::Duration;
 use runnel_sim::{
     AIMED_DAMAGE, Allowance, CHANGING, COLD, CROWDED, CROWDED_STORMS, DAMAGED_AGAIN, DAMAGING, DRIFTING,
     EFFECTS, ERASING, GRAY, LAST_COPIES, LASTING, LEAPING, LEAPS_AND_RESTARTS, LOW_LIMITS, MANY_BAD_DISKS,
-    MORE_LASTING, ONE_WORKER, OVERLAPPING, POOLED, RESTORING, SECOND_FAULTS, SLOW_LINKS, SPLITTING, STRAINED,
-    STREAMING, TAILING, UNREACHABLE, UPGRADING, simulate, simulate_all, simulate_lasting,
+    MORE_LASTING, ONE_WORKER, OVERLAPPING, PEAKING, POOLED, RESTORING, SECOND_FAULTS, SLOW_LINKS, SPLITTING,
+    STRAINED, STREAMING, TAILING, UNREACHABLE, UPGRADING, simulate, simulate_all, simulate_lasting,
 };
 
 /// Each of these once failed, but takes another course now and no longer meets its bug. Journal entry 188 names the
@@ -173,6 +173,13 @@ const FAMILIES: [u64; 28] = [
 #[test]
 fn a_read_since_a_time_begins_at_most_a_round_trip_early_beside_one_wrong_clock() {
     simulate(MORE_LASTING + 1);
+}
+
+#[test]
+fn nodes_that_work_as_at_a_peak_keep_every_promise_in_every_family_of_faults() {
+    let firsts = FAMILIES.into_iter().chain([SPLITTING, COLD, UPGRADING]);
+    let campaign = simulate_all(&Vec::from_iter(firsts.map(|first| PEAKING + first..PEAKING + first + 4)));
+    assert!(campaign.failures.is_empty(), "{:#?}", campaign.failures);
 }
 
 #[test]
