@@ -108,7 +108,14 @@ impl Identity {
 pub struct Folder {
     path: PathBuf,
     reserve: Arc<Reserve>,
-    _lock: fs::File,
+    lock: fs::File,
+}
+
+impl Drop for Folder {
+    fn drop(&mut self) {
+        // Closing would leave the lock to a child process that has been forked and has not yet started its program.
+        _ = self.lock.unlock();
+    }
 }
 
 impl Folder {
@@ -143,7 +150,7 @@ impl Folder {
         // The process id only serves an error message, so a disk without room for it must not stop the start.
         let _ = lock.set_len(0).and_then(|()| writeln!(lock, "{}", std::process::id()));
 
-        let folder = Folder { path, reserve, _lock: lock };
+        let folder = Folder { path, reserve, lock };
         if folder.path.join(SET_ASIDE).join(MOVING).try_exists()? {
             folder.set_aside()?;
         }
