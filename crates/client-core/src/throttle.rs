@@ -213,14 +213,18 @@ impl<T> Throttle<T> {
     }
 }
 
-/// Tells an application that keeps sending faster than the nodes can take from one that has sent a burst, or that
+/// Tells an application that keeps sending faster than a node can take from one that has sent a burst, or that
 /// bounds its unanswered sends. Only the first has more and more of them, for seconds on end.
 ///
+/// Each node's overload is judged by itself. Of many nodes, one or another is always behind for a moment.
 /// A `Mark` is whatever tells the client's earlier sends from its later ones.
 #[derive(Debug)]
-pub struct Pressure<Mark> {
-    overloaded_until: Option<Instant>,
-    next_sample_at: Option<Instant>,
+pub struct Pressure<Node, Mark>(BTreeMap<Node, Overload<Mark>>);
+
+#[derive(Debug)]
+struct Overload<Mark> {
+    until: Instant,
+    next_sample_at: Instant,
     /// The record of unanswered calls in this overload, and how many samples have set one.
     most_unanswered: usize,
     rises: u32,
@@ -228,44 +232,77 @@ pub struct Pressure<Mark> {
     marks: VecDeque<(Instant, Mark)>,
 }
 
-impl<Mark> Default for Pressure<Mark> {
+impl<Node, Mark> Default for Pressure<Node, Mark> {
     fn default() -> Self {
-        let marks = VecDeque::new();
-        Pressure { overloaded_until: None, next_sample_at: None, most_unanswered: 0, rises: 0, marks }
+        Pressure(BTreeMap::new())
     }
 }
 
-impl<Mark: Copy> Pressure<Mark> {
+impl<Node: Ord, Mark: Copy> Pressure<Node, Mark> {
     /// A node has said `slow_down`, while the client has so many unanswered calls, and has made its sends up to `mark`.
     /// Gives the mark before which the sends that wait for that node have waited too long, if the client is under pressure.
     /// Only a node that is serving says this, so no send is refused for having waited out a failover.
-    pub fn slow_down(&mut self, now: Instant, unanswered: usize, mark: Mark) -> Option<Mark> {
-        if !self.is_overloaded(now) {
-            *self = Pressure::default();
-        }
-        self.overloaded_until = Some(now + OVERLOAD_LINGERS);
-        if self.next_sample_at.is_none_or(|at| now >= at) {
-            self.next_sample_at = Some(now + SAMPLE_PERIOD);
-            if unanswered > self.most_unanswered + self.most_unanswered / 16 {
-                self.most_unanswered = unanswered;
-                self.rises += 1;
+    ///
+    /// `unanswered` counts the calls to all nodes, since those of a sender that bounds them gather at the slowest.
+    pub fn slow_down(&mut self, now: Instant, node: Node, unanswered: usize, mark: Mark) -> Option<Mark> {
+        self.0.retain(|_, overload| now < overload.until);
+        let overload = self.0.entry(node).or_insert_with(|| Overload {
+            until: now,
+            next_sample_at: now,
+            most_unanswered: 0,
+            rises: 0,
+            marks: VecDeque::new(),
+        });
+        let Overload { until, next_sample_at, most_unanswered, rises, marks } = overload;
+        *until = now + OVERLOAD_LINGERS;
+        if now >= *next_sample_at {
+            *next_sample_at = now + SAMPLE_PERIOD;
+            if unanswered > *most_unanswered + *most_unanswered / 16 {
+                *most_unanswered = unanswered;
+                *rises += 1;
             }
         }
-        self.marks.push_back((now, mark));
+        marks.push_back((now, mark));
         let is_old = |&(at, _): &(Instant, Mark)| now >= at + MAX_WAIT;
-        while self.marks.get(1).is_some_and(is_old) {
-            self.marks.pop_front();
+        while marks.get(1).is_some_and(is_old) {
+            marks.pop_front();
         }
-        self.marks.front().filter(|it| is_old(it) && self.rises >= RISING_SAMPLES).map(|&(_, mark)| mark)
+        marks.front().filter(|it| is_old(it) && *rises >= RISING_SAMPLES).map(|&(_, mark)| mark)
     }
 
-    fn is_overloaded(&self, now: Instant) -> bool {
-        self.overloaded_until.is_some_and(|until| now < until)
-    }
-
-    /// Whether to refuse a new send at once, given its channel's [`Throttle::time_behind`].
+    /// Whether to refuse a new send at once. `behind` gives its channel's node and [`Throttle::time_behind`].
     #[inline]
-    pub fn refuses(&self, now: Instant, time_behind: impl FnOnce() -> Duration) -> bool {
-        self.rises >= RISING_SAMPLES && self.is_overloaded(now) && time_behind() >= MAX_TIME_BEHIND
+    pub fn refuses(&self, now: Instant, behind: impl FnOnce() -> Option<(Node, Duration)>) -> bool {
+        let presses = |overload: &Overload<Mark>| overload.rises >= RISING_SAMPLES && now < overload.until;
+        self.0.values().any(presses)
+            && behind()
+                .is_some_and(|(node, time)| time >= MAX_TIME_BEHIND && self.0.get(&node).is_some_and(presses))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The nodes, of 40, for whose waiting channels sends are ever refused, while the unanswered calls grow for 30 s.
+    /// Every 100 ms, one node says `slow_down`.
+    fn refused(complainer: impl Fn(u64) -> u64) -> BTreeSet<u64> {
+        let (start, mut pressure, mut refused) = (Instant::now(), Pressure::default(), BTreeSet::new());
+        for step in 0..300 {
+            let (now, node) = (start + Duration::from_millis(100 * step), complainer(step));
+            refused.extend(pressure.slow_down(now, node, 100 * step as usize, step).map(|_| node));
+            refused.extend((0..40).filter(|&node| pressure.refuses(now, || Some((node, MAX_TIME_BEHIND)))));
+        }
+        refused
+    }
+
+    #[test]
+    fn short_overloads_of_one_node_after_another_refuse_nothing() {
+        assert_eq!(refused(|step| step / 15), BTreeSet::new());
+    }
+
+    #[test]
+    fn one_node_s_lasting_overload_refuses_only_what_waits_for_it() {
+        assert_eq!(refused(|step| if step % 2 == 0 { 39 } else { step / 15 }), BTreeSet::from([39]));
     }
 }

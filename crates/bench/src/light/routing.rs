@@ -46,6 +46,10 @@ impl LinkId {
     pub fn agent(self) -> usize {
         self.agent as usize
     }
+
+    pub fn node(self) -> NodeId {
+        self.node
+    }
 }
 
 /// What an event has done to the sessions.

@@ -16,7 +16,7 @@ use runnel_proto::limits::{DEFAULT_WINDOW, window_cost};
 use runnel_proto::wire::{
     self, Answer, Delivery, Empty, Event, Interrupt, Invite, answer, call, event, request,
 };
-use runnel_proto::{Code, Error, ShardId, frame};
+use runnel_proto::{Code, Error, NodeId, ShardId, frame};
 
 use super::routing::{Change, LinkId, Routing, SessionId};
 use super::session::{Call, Message, Session};
@@ -86,7 +86,7 @@ pub struct Worker {
     /// By [`SessionId`].
     sessions: Vec<Session>,
     /// By agent.
-    pressures: Vec<Pressure<Moment>>,
+    pressures: Vec<Pressure<NodeId, Moment>>,
     /// The channels that each session holds, by [`SessionId`].
     holds: Vec<Vec<ChannelId>>,
     by_token: HashMap<(SessionId, u64), ChannelId>,
@@ -231,7 +231,7 @@ impl Worker {
         }
         let (session, now) = (&mut self.sessions[sender.0 as usize], self.instant);
         if self.pressures[self.routing.agent_of(sender)]
-            .refuses(now, || session.time_behind(last_throttled, now))
+            .refuses(now, || Some((self.routing.node_of(sender)?, session.time_behind(last_throttled, now))))
         {
             return self.give_up(message, End::Shed);
         }
@@ -473,7 +473,9 @@ impl Worker {
                 session.slow_down(self.instant);
             }
         }
-        let Some(limit) = self.pressures[link.agent()].slow_down(self.instant, unanswered, self.now) else {
+        let Some(limit) =
+            self.pressures[link.agent()].slow_down(self.instant, link.node(), unanswered, self.now)
+        else {
             return;
         };
         for (id, _) in

@@ -35,7 +35,7 @@ use self::tails::Tail;
 pub use self::tails::TailEvent;
 pub use self::writers::Until;
 use self::writers::Writers;
-use super::agenda::{Agenda, CallId, HoldId, MemberId, Output, TailId, Timer};
+use super::agenda::{Agenda, CallId, ConnectionId, HoldId, MemberId, Output, TailId, Timer};
 use super::call::Call;
 use super::commits::Commits;
 use super::config::Config;
@@ -133,7 +133,7 @@ pub struct Machine {
     /// Calls that wait for the cluster's description.
     unrouted: BTreeMap<CallId, Box<Call>>,
     pipelines: Pipelines,
-    pressure: Pressure<CallId>,
+    pressure: Pressure<ConnectionId, CallId>,
     room_waiters: BTreeMap<CallId, RoomWaiter>,
     has_room_timer: bool,
     writers: Writers,

@@ -5,10 +5,10 @@
 
 use std::time::Duration;
 
-use runnel_proto::{Code, Error, name};
+use runnel_proto::{Code, Error, ShardId, name};
 
 use super::{Machine, Phase};
-use crate::agenda::{CallId, Ending, Output, Timer};
+use crate::agenda::{CallId, ConnectionId, Ending, Output, Timer};
 use crate::channel::Channel;
 use crate::outcome::{Failure, Reply};
 use crate::pipelines::{ChannelKey, Place, Slot};
@@ -67,7 +67,7 @@ impl Machine {
     #[inline]
     pub(super) fn check_pressure(&self, now: Instant, channel: Option<&ChannelKey>) -> Result<(), Error> {
         match channel {
-            Some(channel) if self.pressure.refuses(now, || self.time_behind(now, channel)) => Err(no_room()),
+            Some(channel) if self.pressure.refuses(now, || self.behind(now, channel)) => Err(no_room()),
             _ => Ok(()),
         }
     }
@@ -95,11 +95,21 @@ impl Machine {
     }
 
     fn time_behind(&self, now: Instant, channel: &ChannelKey) -> Duration {
-        match self.pipelines.sends(channel).and_then(|sends| sends.back()) {
-            Some(Slot { id, place: Place::Throttled(shard), .. }) => {
-                self.sessions[shard].throttle.time_behind(now, *id)
-            }
-            _ => Duration::ZERO,
+        self.last_throttled(channel)
+            .map_or(Duration::ZERO, |(shard, id)| self.sessions[&shard].throttle.time_behind(now, id))
+    }
+
+    /// The connection for which a channel's sends wait, and for how long they have.
+    fn behind(&self, now: Instant, channel: &ChannelKey) -> Option<(ConnectionId, Duration)> {
+        let (shard, id) = self.last_throttled(channel)?;
+        let session = &self.sessions[&shard];
+        Some((session.connection()?, session.throttle.time_behind(now, id)))
+    }
+
+    fn last_throttled(&self, channel: &ChannelKey) -> Option<(ShardId, CallId)> {
+        match *self.pipelines.sends(channel)?.back()? {
+            Slot { id, place: Place::Throttled(shard), .. } => Some((shard, id)),
+            _ => None,
         }
     }
 }

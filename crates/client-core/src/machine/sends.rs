@@ -126,7 +126,7 @@ impl Machine {
     }
 
     pub(super) fn handle_slow_down(&mut self, now: Instant, from: ConnectionId) {
-        let overdue = self.pressure.slow_down(now, self.queued.calls, CallId(self.last_call + 1));
+        let overdue = self.pressure.slow_down(now, from, self.queued.calls, CallId(self.last_call + 1));
         for session in self.sessions.values_mut().filter(|session| session.connection() == Some(from)) {
             session.throttle.slow_down(now, session.sends_in_flight());
         }
