@@ -83,6 +83,19 @@ fn peers_stay_few_and_moves_near_the_need_as_a_cluster_grows_and_churns() {
 }
 
 #[test]
+fn a_node_of_a_new_cluster_in_three_zones_spreads_its_shards_over_four_peers_or_more() {
+    for nodes in 9..60 {
+        let mut world = World::even(nodes, 3, 4 * nodes as u32);
+        assert!(world.settle().moves.is_empty(), "{nodes} nodes");
+        assert!(world.peers().iter().all(|count| (4..=6).contains(count)), "{nodes}: {:?}", world.peers());
+        let mut pairs = Vec::from_iter(world.shards.iter().map(|shard| &shard.nodes[..2]));
+        pairs.sort_unstable();
+        let most = pairs.chunk_by(|a, b| a == b).map(<[_]>::len).max();
+        assert!(most <= Some(2), "{nodes} nodes: {most:?}");
+    }
+}
+
+#[test]
 fn a_small_cluster_grows_by_just_the_moves_that_it_needs_in_whatever_order_they_end() {
     for seed in 0..1_000 {
         let (mut world, mut tally) = (World::new([0; 3], 24, seed), Tally::default());
