@@ -564,6 +564,26 @@ pub struct Health {
     pub input_wait_micros: u32,
 }
 
+/// A node whose input waits this long has as much as it can carry.
+pub const STRAINING_WAIT: Duration = Duration::from_millis(20);
+
+impl Health {
+    /// See [`Self::input_wait_micros`].
+    pub fn input_wait(&self) -> Duration {
+        Duration::from_micros(self.input_wait_micros.into())
+    }
+
+    /// Whether a further shard would only make its input wait longer.
+    pub fn is_strained(&self) -> bool {
+        self.input_wait() >= STRAINING_WAIT
+    }
+
+    /// Whether its input waits at most a third as long.
+    pub fn waits_far_less_than(&self, wait: Duration) -> bool {
+        3 * self.input_wait() <= wait
+    }
+}
+
 /// Why a node that could lead prefers not to. A leader makes way for a voter whose reason comes earlier in this list.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, prost::Enumeration)]
 pub enum Reluctance {

@@ -15,6 +15,7 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use runnel_cluster::peer::{Health, Reluctance};
+use runnel_cluster::placement::REPLICAS;
 use runnel_model::config::STALL;
 use runnel_model::time::Instant;
 use runnel_proto::NodeId;
@@ -47,6 +48,7 @@ pub struct Fitness {
     packet_loss: Symptom,
     pub input: InputWait,
     starvation: Symptom,
+    overburden: Symptom,
 }
 
 impl Default for Fitness {
@@ -59,6 +61,7 @@ impl Default for Fitness {
             packet_loss: Symptom::new(RELUCTANT_FOR),
             input: InputWait::default(),
             starvation: Symptom::new(RELUCTANT_FOR),
+            overburden: Symptom::new(RELUCTANT_FOR),
         }
     }
 }
@@ -90,6 +93,10 @@ impl Node {
 
     /// Whether this node's input has lately waited much longer than its peers', and not because of its load.
     pub(super) fn is_short_of_cpu(&self) -> bool {
+        self.is_starved() || self.fitness.overburden.is_confirmed(self.now)
+    }
+
+    fn is_starved(&self) -> bool {
         self.fitness.starvation.is_confirmed(self.now)
     }
 
@@ -112,6 +119,9 @@ impl Node {
         match self.view.health.reluctance() {
             Reluctance::None => None,
             Reluctance::Drained => Some("its zone is drained, so it leads only where it must"),
+            Reluctance::Degraded if self.view.is_only_overburdened => {
+                Some("it has been short of CPU, so it leads only what it can carry")
+            }
             Reluctance::Degraded if self.loses_packets() => {
                 Some("it has been losing packets, so it leads only where it must")
             }
@@ -172,12 +182,16 @@ impl Node {
         let loses_more = loss >= NOTABLE_LOSS && is_outlier(loss, |it| it.packet_loss);
         let healths = Vec::from_iter(peers.iter().map(|peer| peer.health));
 
-        let (has_handed_over, sends) = (self.is_short_of_cpu(), self.workers.local().counters.sends);
+        let (has_handed_over, sends) = (self.is_starved(), self.workers.local().counters.sends);
         let fitness = &mut self.fitness;
         fitness.input.observe(sends, now);
         fitness.input.publish(&mut self.view.health);
         if fitness.input.is_slow(&healths, has_handed_over, now) {
             fitness.starvation.confirm(now);
+        }
+        // Where every node has every shard, what one gives up weighs too much on the others.
+        if self.view.cluster.members.len() > REPLICAS && fitness.input.is_overburdened(&healths, now) {
+            fitness.overburden.confirm(now);
         }
         fitness.slower_syncs.observe(is_slower, now);
         fitness.packet_loss.observe(loses_more, now);
@@ -215,6 +229,8 @@ impl Node {
         } else {
             Reluctance::None
         };
+        self.view.is_only_overburdened = reluctance == Reluctance::Degraded
+            && !(self.has_slower_syncs() || self.loses_packets() || self.is_starved());
         if reluctance != self.view.health.reluctance() {
             self.view.health.set_reluctance(reluctance);
             match self.why_reluctant() {

@@ -2,11 +2,12 @@
 //!
 //! Whatever holds a node up makes its ticks late, or keeps its clients waiting to be read: a freeze, a container's quota,
 //! other programs, a busy host, or simply too much load. Only the last would follow its shards to the next leader.
-//! So a wait counts against the node only if its workers hardly run.
+//! So a wait counts against the node only if its workers are kept from running. If they hardly run, all its shards go.
+//! If they run for much of the time, it can carry some, and they go one by one until its input no longer waits.
 
 use std::time::Duration;
 
-use runnel_cluster::peer::Health;
+use runnel_cluster::peer::{Health, STRAINING_WAIT};
 use runnel_model::config::TICK;
 use runnel_model::time::Instant;
 
@@ -17,10 +18,12 @@ const AVERAGED: Duration = Duration::from_millis(400);
 const MOST_WEIGHT: f64 = 0.25;
 /// A longer wait counts as this. One pause then leads to no verdict, and no node of an overloaded cluster stands out.
 const LONGEST_WAIT: Duration = Duration::from_millis(50);
-/// A node is slow only if it waits so many times as long as most of its peers.
-const OUTLIER_FACTOR: u32 = 3;
 /// A node whose input waits although no worker runs for this share of the time is held up by something else than load.
 const HARDLY_RUNS: f64 = 1.0 / 3.0;
+/// Up to this share, load explains only a part of the wait.
+const PARTLY_RUNS: f64 = 2.0 / 3.0;
+/// This outlasts the time that the mean share takes to pass that, when a sudden load has reached an idle node.
+const STRAINED_FOR: Duration = Duration::from_millis(500);
 
 /// How long a wait must be, and for how long, to be worth a handover.
 struct Limit {
@@ -52,6 +55,7 @@ pub struct InputWait {
     run_share: f64,
     sends_per_second: f64,
     slow_since: Option<Instant>,
+    strained_since: Option<Instant>,
 }
 
 impl InputWait {
@@ -84,18 +88,30 @@ impl InputWait {
     /// Whether the node has been slower than `peers` for long enough to hand its shards over. One that `has_handed_over` is
     /// quiet only for that reason, and is judged as it would be with its shards.
     pub fn is_slow(&mut self, peers: &[Health], has_handed_over: bool, now: Instant) -> bool {
-        let is_busy = self.sends_per_second * TICK.as_secs_f64() >= BUSY_SENDS as f64;
-        let limit = if has_handed_over || is_busy { WHILE_BUSY } else { WHILE_QUIET };
-        let waits_less = |peer: &&Health| {
-            OUTLIER_FACTOR * Duration::from_micros(peer.input_wait_micros.into()) <= self.mean()
-        };
+        let limit = if has_handed_over || self.is_busy() { WHILE_BUSY } else { WHILE_QUIET };
         // The mean alone would still be low when a sudden load has reached an idle node.
         let run_share = self.run_share.max(self.workers.run_share);
-        let is_slower = self.mean() >= limit.wait
-            && run_share < HARDLY_RUNS
-            && 2 * peers.iter().filter(waits_less).count() > peers.len();
+        let is_slower = self.mean() >= limit.wait && run_share < HARDLY_RUNS && self.stands_out_from(peers);
         self.slow_since = is_slower.then(|| self.slow_since.unwrap_or(now));
         self.slow_since.is_some_and(|since| now >= since + limit.lasting)
+    }
+
+    /// Whether the node has had more load than its share of CPU can carry, for long enough to give some of it to `peers`.
+    pub fn is_overburdened(&mut self, peers: &[Health], now: Instant) -> bool {
+        let is_strained = self.is_busy()
+            && self.mean() >= STRAINING_WAIT
+            && self.run_share < PARTLY_RUNS
+            && self.stands_out_from(peers);
+        self.strained_since = is_strained.then(|| self.strained_since.unwrap_or(now));
+        self.strained_since.is_some_and(|since| now >= since + STRAINED_FOR)
+    }
+
+    fn is_busy(&self) -> bool {
+        self.sends_per_second * TICK.as_secs_f64() >= BUSY_SENDS as f64
+    }
+
+    fn stands_out_from(&self, peers: &[Health]) -> bool {
+        2 * peers.iter().filter(|peer| peer.waits_far_less_than(self.mean())).count() > peers.len()
     }
 }
 

@@ -86,6 +86,8 @@ pub struct NodeView {
     pub is_busy: bool,
     /// This node is unwilling to lead to lead only because its syncs or its witnesses are slow.
     pub is_only_slow: bool,
+    /// This node is reluctant only because its share of CPU can't carry all of its shards. It keeps those that it can.
+    pub is_only_overburdened: bool,
     /// How long the disk's present sync has taken, if that is so long that the disk is taken to hang.
     pub hung_sync: Option<Duration>,
     pub peers: Peers,
@@ -122,6 +124,7 @@ impl NodeView {
             single_keys: SingleKeys::Anywhere,
             is_busy: false,
             is_only_slow: false,
+            is_only_overburdened: false,
             hung_sync: None,
             peers: Peers::default(),
             is_repair_backlog_full: false,

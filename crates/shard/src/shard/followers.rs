@@ -39,6 +39,10 @@ const HANDOVER_GAP: Duration = Duration::from_millis(200);
 /// A reluctant node hands its shards over this far apart, or closer if it would otherwise need longer than this for all.
 const LEAVING_GAP: Duration = Duration::from_millis(100);
 const LEAVING_TIME: Duration = Duration::from_secs(2);
+/// An overburdened node waits this long to see what each handover has done for it.
+const RELIEF_GAP: Duration = Duration::from_millis(750);
+/// A leader whose input waits this long does not wait for a much calmer node to settle.
+const PRESSING_WAIT: Duration = Duration::from_millis(8);
 /// A leader makes way for a follower if its own round trip to a majority is twice the follower's and this much more.
 const SLOW_LINK: Duration = Duration::from_millis(200);
 /// From this round trip on, a handover stops a shard for most of the 10 s of promise 11. Even leaders are not worth that.
@@ -497,6 +501,7 @@ impl Shard {
         let usual_leaders = cx.view.cluster.shards.len().div_ceil(cx.view.cluster.members.len()) as u32;
         cx.quotas.delay_handovers(match cx.view.health.reluctance() {
             Reluctance::None => cx.now + HANDOVER_GAP,
+            _ if cx.view.is_only_overburdened => cx.now + RELIEF_GAP,
             // A backlog grows for as long as any shard stays, and makes each later handover slower.
             _ if Duration::from_micros(cx.view.health.input_wait_micros.into()) >= TICK => cx.now,
             // Handovers begin only at ticks, and the gap may be shorter than a tick.
@@ -678,6 +683,9 @@ impl Shard {
         // A node's shards come back from several others, which would otherwise all choose the same moment.
         let clients =
             self.leader().map_or(0, |leader| leader.client_count() as u32).min(cx.view.health.clients);
+        let own_wait = cx.view.health.input_wait();
+        let would_relieve =
+            |peer: &Peer| own_wait >= PRESSING_WAIT && peer.health.waits_far_less_than(own_wait);
         let probation = |node: NodeId| {
             // The counts are of different moments, and clients come and go.
             if cx
@@ -689,14 +697,21 @@ impl Shard {
             {
                 return LONELY_PROBATION;
             }
-            if cx.view.peers.all.get(&node).is_some_and(|peer| peer.health.is_settling) {
+            if cx
+                .view
+                .peers
+                .all
+                .get(&node)
+                .is_some_and(|peer| peer.health.is_settling && !would_relieve(peer))
+            {
                 return UNSETTLED_PROBATION;
             }
             let earlier = cx.view.cluster.shards.iter().take_while(|shard| shard.id != self.shard.0);
             PROBATION
                 + HANDOVER_GAP * earlier.filter(|shard| shard.nodes.first() == Some(&node.0)).count() as u32
         };
-        let own_reluctance = cx.view.health.reluctance();
+        let is_relieved = cx.view.is_only_overburdened && !cx.view.health.is_strained();
+        let own_reluctance = if is_relieved { Reluctance::None } else { cx.view.health.reluctance() };
         let reluctance = |node: NodeId| {
             cx.view.peers.all.get(&node).map_or(Reluctance::None, |peer| peer.health.reluctance())
         };
@@ -728,6 +743,13 @@ impl Shard {
         let own_round_trip = self.link_delay(cx);
         let may_stay = self.may_stay(cx);
         let needs_leader = |node| self.followers.heard.get(&node).is_some_and(|heard| heard.needs_leader);
+        // Neither even leaders nor one node's relief are worth another's overload.
+        let moves_load_only = match own_reluctance {
+            Reluctance::None => true,
+            Reluctance::Degraded => cx.view.is_only_overburdened,
+            Reluctance::Drained => false,
+        };
+        let is_strained = |node| cx.view.peers.all.get(&node).is_some_and(|peer| peer.health.is_strained());
         let is_better = |follower: &&Follower| {
             let node = follower.id.node();
             let is_preferred = placed.node_ids().take_while(|&it| it != cx.view.node).any(|it| it == node);
@@ -738,6 +760,7 @@ impl Shard {
                 Some(theirs) if may_stay && theirs >= TOO_SLOW_TO_BALANCE => false,
                 // A successor that needs this node's confirmations would be no quicker.
                 _ if own_reluctance == Reluctance::Degraded && may_stay && needs_leader(node) => false,
+                _ if moves_load_only && may_stay && is_strained(node) => false,
                 _ => is_preferred || reluctance(node) < own_reluctance,
             }
         };

@@ -258,11 +258,14 @@ fn but_takes_it_from_a_holder_that_ignores_its_invitation() {
     });
 }
 
-#[test]
-fn a_restarted_node_is_not_handed_a_shard_while_it_brings_back_the_holds_of_another() {
+fn led_by_a(world: &World) -> usize {
+    (1..=6).filter(|&shard| world.leader(ShardId(shard)) == Some(A)).count()
+}
+
+/// A has restarted, and has just got back the first of its two shards, whose holds return slowly.
+fn with_a_settling() -> World {
     let config = Config { invitation_batch: 1, invitation_interval: seconds(1), ..Config::default() };
     let mut world = World::ready(Setup { config, shards: 6, ..Setup::plain(3, 1) });
-    let led_by_a = |world: &World| (1..=6).filter(|&shard| world.leader(ShardId(shard)) == Some(A)).count();
     assert_eq!(led_by_a(&world), 2);
     let client = world.add_client();
     for number in 0..60 {
@@ -273,6 +276,19 @@ fn a_restarted_node_is_not_handed_a_shard_while_it_brings_back_the_holds_of_anot
     world.run_for(seconds(1));
     world.start(A);
     world.run_until("A leads a shard again", seconds(20), |world| led_by_a(world) == 1);
+    world
+}
+
+#[test]
+fn a_leader_whose_input_waits_does_not_wait_for_a_calm_node_to_settle() {
+    let mut world = with_a_settling();
+    [B, C].into_iter().for_each(|node| world.delay_workers(node, Duration::from_millis(15), 1.0));
+    world.run_until("A leads both", seconds(2), |world| led_by_a(world) == 2);
+}
+
+#[test]
+fn a_restarted_node_is_not_handed_a_shard_while_it_brings_back_the_holds_of_another() {
+    let mut world = with_a_settling();
     world.run_for(seconds(3));
     assert_eq!(led_by_a(&world), 1);
     world.run_until("A leads both", seconds(20), |world| led_by_a(world) == 2);

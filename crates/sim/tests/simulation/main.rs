@@ -34,6 +34,7 @@ mod quotas;
 mod reads_since;
 mod recent;
 mod relays;
+mod relief;
 mod replicas;
 mod restored;
 mod seeds;
