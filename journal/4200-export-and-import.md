@@ -13,6 +13,7 @@ So the broker needs nothing new, and the libraries of `388f9cfb` read the turns.
 | A commit is skipped while a worker holds the conversation | A lease would displace a turn that had just begun. | Wait until nothing is unread and nobody holds it. Uncommitted turns that have ended are reported first. |
 | A title | A line of its own could come before its conversation, and a repeat would undo a rename. | A field of a turn's line |
 | A turn larger than an append | Refusing it would stop a standby for good. | Several appends. A repeat writes all its records again, and readers ignore those that they have had. |
+| A different turn under a stored id | Comparing ids alone dropped it. Comparing bytes would refuse a line that was parsed and written again. A stored digest would miss turns that were sent. | A repeat reads the stored turns, the last ones first and then all, and compares values. The repeats under Speed were timed without that read. With it, one run in Python at a load of 80 took 1.8 s for 30,000 turns in 3,000 conversations, but 15.4 s for as many in one, which each batch reads whole. |
 | A trim's age | The records have the import's time, so `keep` would keep old history for another period. | The turn's own `ended_at` |
 | A backup | A restored copy needs a node, and writes a plan to the archive. A second replay would repeat the rules of trims and copies. | The ordinary load, with its reads answered from memory |
 

@@ -247,11 +247,45 @@ async def test_a_different_turn_under_an_earlier_line_s_id_is_refused(
         assert [turn["id"] for turn in await turns.read("c")] == ["1", "2"]
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="only a stored turn's id is compared")
-async def test_a_different_turn_under_a_stored_id_is_refused(turns: Turns) -> None:
-    await turns.import_([line(1)])
-    with pytest.raises(runnel.Refused):
-        await turns.import_([line(1, text="other")])
+@pytest.mark.parametrize("count", [2, 900])
+@pytest.mark.parametrize("change", [{"content": "other"}, {"text": "other"}, {"parts": ["!", {"type": "a"}]}])
+async def test_a_different_turn_under_a_stored_id_is_refused(
+    change: dict[str, Any], count: int, turns: Turns
+) -> None:
+    await turns.import_([line(number) for number in range(count)])
+    for _ in range(2):
+        with pytest.raises(runnel.Refused, match='line 3: a stored turn has the id "1"'):
+            await turns.import_([line(0), line("before"), line(1) | change, line("after")])
+        assert [turn["id"] for turn in await turns.read("c")] == [*map(str, range(count)), "before"]
+
+
+async def test_a_repeat_may_be_spelled_otherwise(turns: Turns) -> None:
+    content = {"a": [1.0, 2**70, None], "\udc00": "é\u2028\ud83d"}
+    await turns.import_([line(1, content=content, text="é")])
+    spelled = r'{"\uDC00":"é\u2028\uD83D","a":[1,1180591620717411303424,null]}'
+    again = '{"conversation":"c","id":"1","text":"é","content":' + spelled + "}"
+    assert (await turns.import_([again, *await lines_of(turns)]))["repeated"] == 2
+    for one, other in (("424", "425"), ("D83D", "D83E"), (",null", ""), ('"a"', '"b"')):
+        with pytest.raises(runnel.Refused, match="a stored turn has the id"):
+            await turns.import_([again.replace(one, other)])
+
+
+async def test_a_repeat_passes_trimmed_turns_and_those_that_ran_here(turns: Turns, spawn: Spawn) -> None:
+    lines = [line(number, ended_at=LONG_AGO) for number in range(30)] + [line("kept")]
+    await turns.import_(lines)
+    assert await turns.trim("c", 86_400) == 30
+    await turns.send("c", "?", id="sent")
+    lines.append(line("sent"))
+    assert (await turns.import_(lines))["repeated"] == 32
+    spawn(turns.serve(agent))
+    await ends(turns, "c", "later")
+    before = await shown(turns, "c")
+    assert (await turns.import_(lines))["repeated"] == 32
+    assert (await turns.import_(await lines_of(turns)))["repeated"] == 3
+    for id in ("kept", "sent"):
+        with pytest.raises(runnel.Refused, match=f'a stored turn has the id "{id}"'):
+            await turns.import_([line(id, content="other")])
+    assert await shown(turns, "c") == before
 
 
 @pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a worker takes it for a sent turn")

@@ -61,6 +61,10 @@ impl Part {
         Part { is_vetted: self.is_vetted.map(|_| true), ..self }
     }
 
+    pub fn is_ag_ui(&self) -> bool {
+        self.is_vetted.is_some()
+    }
+
     pub fn is_unvetted(&self) -> bool {
         self.is_vetted == Some(false)
     }

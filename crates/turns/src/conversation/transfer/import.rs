@@ -1,6 +1,6 @@
 //! Applies a batch of lines. Each conversation's lines apply in their order, and many conversations at once.
 //!
-//! A turn whose id the conversation has is passed over, as a repeated message is. So a run that has failed is repeated.
+//! A turn that the conversation has is passed over, so a run that has failed is repeated. Another with its id is refused.
 //! **A removal takes only imported turns,** since a follower may outlive a failover, after which the standby has the only
 //! copy of what its users write.
 
@@ -106,10 +106,7 @@ pub async fn import(topic: Topic, Import { lines, first_line }: Import) -> Outco
 /// How many turns come before the first that has a different turn's id, and would be lost as its repeat.
 fn distinct(turns: &[(u64, &Finished)]) -> usize {
     let mut by_id = BTreeMap::new();
-    let clash = turns.iter().position(|&(_, turn)| {
-        let first = by_id.entry(&turn.id).or_insert(turn);
-        first.content != turn.content || first.answer.parts() != turn.answer.parts()
-    });
+    let clash = turns.iter().position(|&(_, turn)| !turn.repeats_line(by_id.entry(&turn.id).or_insert(turn)));
     clash.unwrap_or(turns.len())
 }
 
@@ -233,22 +230,31 @@ impl Run {
         let archives = conversation.archives_before(u64::MAX).await?;
         let mut known =
             Hashes::set_of(archives.iter().map(|it| &it.ids).chain([&conversation.transcript.summary.ids]));
+        let repeats = turns.iter().map(|&(_, turn)| (&*turn.id, turn));
+        let repeats = BTreeMap::from_iter(repeats.filter(|(id, _)| known.contains(&Hashes::of(id))));
+        let differing = conversation.differing(repeats).await?;
         let half = conversation.half_imported(&info).map(|turn| turn.id.clone());
         half.iter().for_each(|id| _ = known.remove(&Hashes::of(id)));
-        let (mut missing, mut orphan) = (Vec::new(), None);
+        let (mut missing, mut refusal) = (Vec::new(), None);
         for &(number, turn) in turns {
+            if differing.contains(&*turn.id) {
+                let why = format!("a stored turn has the id {:?}, with another message or answer", turn.id);
+                refusal = Some((number, why));
+                break;
+            }
             if known.contains(&Hashes::of(&turn.id)) {
                 continue;
             }
             let parent = turn.parent.as_ref().and_then(Option::as_ref).filter(|_| !turn.may_lack_parent);
             if let Some(parent) = parent.filter(|parent| !known.contains(&Hashes::of(parent))) {
-                orphan = Some((number, parent));
+                refusal =
+                    Some((number, format!("the parent {parent:?} is no earlier turn of the conversation")));
                 break;
             }
             known.insert(Hashes::of(&turn.id));
             missing.push((number, turn));
         }
-        let title = if orphan.is_none() { self.new_title(turns, &missing).await? } else { None };
+        let title = if refusal.is_none() { self.new_title(turns, &missing).await? } else { None };
         if !missing.is_empty() || title.is_some() {
             self.line = missing.first().map_or(self.line, |it| it.0);
             let is_resumed = half.as_ref() == missing.first().map(|it| &it.1.id);
@@ -261,12 +267,9 @@ impl Run {
             }
             self.write(&missing, title, most, room).await?;
         }
-        let Some((number, parent)) = orphan else { return Ok(true) };
+        let Some((number, why)) = refusal else { return Ok(true) };
         self.line = number;
-        Err(refused(
-            Code::BadRequest,
-            format!("the parent {parent:?} is no earlier turn of the conversation"),
-        ))
+        Err(refused(Code::BadRequest, why))
     }
 
     /// A repeated line does not undo a later rename.

@@ -7,6 +7,7 @@
 //! | `follow` | Gives the lines that the feed's events call for, which keep a standby up to date |
 //! | `offline` | Gives the lines of records that are at hand, as from a backup |
 //! | `import` | Applies lines |
+//! | `repeats` | Tells a repeated turn from a different one with its id |
 //! | `records` | Stores imported turns as ordinary records, which earlier releases read too |
 
 pub mod export;
@@ -15,3 +16,4 @@ pub mod import;
 mod line;
 pub mod offline;
 mod records;
+mod repeats;
