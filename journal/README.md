@@ -404,3 +404,4 @@ When you add an entry, add one line for it to the list where it belongs.
 - [4221](4221-reads-since-a-time-beside-streams.md) A message's doubt covers a nearly hidden leap and unheard slow links, and a cut is no round trip.
 - [4220](4220-the-check-of-rows-and-the-peak-s-log.md) Rows, mixed releases and a very busy log kept the promises on real nodes. Three fresh seeds failed.
 - [4025](4025-why-sends-failed-on-forty-machines.md) The clients themselves refused every failed send. They judge each node apart, replicas are scattered, and a slow node gives up shards one by one.
+- [4230](4230-the-check-of-relief-and-scattered-replicas.md) Relief, scattered replicas, a restore and mixed releases kept the promises on nine to thirteen real nodes.
