@@ -28,16 +28,35 @@ Five hangs have a test, and two have none. The feed's hang is fixed. Three of th
 | Batches over HTTP | [4175](4175-what-batches-wait-for.md) | Nodes add workers too late. With four forced, 900,000 a second had a p99 of about 100 ms. |
 | A turn | [4152](4152-where-a-turn-s-time-goes.md) | Five round trips, and 0.9 ms of the nodes' CPU for each lone append |
 
-At 2M a second, three nodes had worst windows of 62, 31 and 28 ms, at 8 µs and 468 B. The same build without the work on the peak had 1,376, 71 and 44, on a host that was less calm (4054).
-On forty machines, 0, 881 and 4,786 sends of 225M failed, where `388f9cfb` failed 460,407 and 1,210,854. Its worst windows were 1.0 to 1.6 s (4025). **No target for the p99 or the CPU is met.**
-The final build has not been timed on three nodes against `34fe1255`: that series did not end in time.
+## Measured
+
+These are alternating runs on an EPYC of family 25 with 32 cores that ran nothing else, with default settings and the new build's generator. `ced57a0c` lacks only the changes of 4025 in its broker.
+One untimed run came first. The host took at most 0.09 cores, and no run had a violation.
+
+| | `34fe1255` | `ced57a0c` | Target |
+|---|---|---|---|
+| `tokens`, 2M for 60 s: worst-window p99, ms | 1,262; 340; 1,139 | **64; 160; 33** | 25 |
+| Median, ms | 44.8; 52.5; 52.7 | 12.8; 13.8; 12.7 | |
+| CPU, µs | 9.16; 9.25; 9.06 | **8.07; 8.23; 8.01** | 6.5 |
+| Disk, B | 587; 584; 585 | 470; 469; 471 | 490 |
+| 3M for 15 s: delivered a second | 2.43M; 2.32M; 2.37M | 3.00M; **2.57M**; 3.02M | 3M |
+| Worst-window p99, ms | Infinite | **172; infinite; 186** | 50 |
+| Failed sends | 7.9M; 5.6M; 6.9M | 0; **307,411**; 0 | 0 |
+| `dense`, 10 s: median, ms | 5.9; 6.1; 6.2 | **4.7; 5.0; 4.5** | 3.5 |
+| Worst-window p99, ms | 12.2; 12.4; 12.4 | **8.5; 9.2;** 7.9 | 8 |
+| CPU, µs | 92; 96; 88 | **86; 89; 85** | 70 |
+
+No send failed at 2M or in `dense`. **The old build did far worse here than in 3995,** where its median was 20 to 22 ms and its worst windows 49 to 181. The machine and the generator both differ, and the cause is not traced, so the ratio is not a safe figure.
+Single seconds of up to 204 ms still decide the new build's worst window, and are not traced. Runs of 15 s do not show a lasting rate. An earlier series lost its figures to a mistake in the script, and so `tokens-slice` was not run.
+
+On forty machines, 0, 881 and 4,786 sends of 225M failed, where `388f9cfb` failed 460,407 and 1,210,854, and on calmer machines as few as 699. The new build's worst windows were 1.0 to 1.6 s (4025).
 
 ## What is new
 
 | | Entries | State |
 |---|---|---|
 | Rows, for sends and appends | 4080 to 4082, 4110 | On, in format 9. Open records and batches save 0.65 µs of 8.4. Streams, folds and the ring have gone. |
-| The peak's log, checkpoints and steps | 4051 to 4054, 4060 | On. Long segments were halved after the measurements, since a full disk could not reclaim them. That cost is not timed. |
+| The peak's log, checkpoints and steps | 4051 to 4054, 4060 | On. Long segments were halved after 4054, since a full disk could not reclaim them. That cost is not timed by itself. |
 | Packing between zones | 4130, 4135, 4139 | On: 400 B for random bodies and 120 for events, against targets of 465 and 200. It yields when input waits 4 ms, so **on the forty at the peak it saved only 1 to 4%.** |
 | Relief, scattered replicas, overload by node | 4025 | On. They were measured only together. |
 | Busy clients, large messages, crowds | 4136 to 4138 | On. Large messages lose throughput in an overload. Their rule and packing's yielding are not in the simulator. |
