@@ -74,7 +74,7 @@ The crates' sources gained 11,100 lines and lost 1,900. The manual grew to 750 K
 - Nobody but its author has tried the comparison of stored turns in an import, the retries of a graph's nodes, the yielding of packing, or the pacing of large messages and crowds.
 - Figures that were timed on this shared machine had loads of 60 to 280. The cores that were set aside for timing gave no priority, so their waits are too long and their CPU times rough.
 - One seed that refused a send for a full disk is taken for a known issue, but was not traced.
-- A signal can still leave a backup's scratch folder behind, if it comes just before the index is opened. One of the two such moments has been closed.
+- A signal could leave a backup's scratch folder behind, since opening the index made it anew. Closing one of two such moments was not enough, so a signal now waits until the folder has been opened.
 - `array-amplification` passed in three runs of the suite although it is expected to fail. Its row stays, since nothing was aimed at it.
 - Three of the tests that 3995 lists as looser still are: `test_stored.py`, `may_await_leader` and `successors_share`. Jobs in the strained seeds now cost by their size, and reads were scaled after a seed had failed (4003).
 - `the_founding_has_a_line` misses a doubled line that comes 50 ms later, since a repeated offer looks the same. A client in overload held 462 MiB beside its limit of 128, as before, which is not traced (4230).

@@ -7,7 +7,7 @@ use std::io::{self, IsTerminal};
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 
-use parking_lot::Mutex;
+use parking_lot::{Mutex, RwLock};
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 use signal_hook::iterator::Signals;
 use signal_hook::low_level::emulate_default_handler;
@@ -17,6 +17,9 @@ const MAX_REMOVALS: usize = 100;
 
 /// The folders that exist. `None` until signals are watched.
 static FOLDERS: Mutex<Option<BTreeSet<PathBuf>>> = Mutex::new(None);
+
+/// Read by whoever [fills](Scratch::fill) a folder, and written by a signal's removal.
+static FILLING: RwLock<()> = RwLock::new(());
 
 /// A folder in `$TMPDIR`, which is removed when this is dropped.
 pub struct Scratch(PathBuf);
@@ -33,8 +36,10 @@ impl Scratch {
         Ok(Scratch(path))
     }
 
-    pub fn path(&self) -> &Path {
-        &self.0
+    /// Runs `work` on the folder. A signal waits for it, since making a subfolder would bring a removed folder back.
+    pub fn fill<T>(&self, work: impl FnOnce(&Path) -> T) -> T {
+        let _filling = FILLING.read();
+        work(&self.0)
     }
 }
 
@@ -52,7 +57,8 @@ fn watch_signals() -> io::Result<()> {
     let mut signals = Signals::new([SIGINT, SIGTERM].into_iter().chain(hangup))?;
     std::thread::Builder::new().spawn(move || {
         let Some(signal) = signals.forever().next() else { return };
-        // The lock keeps the other threads from making a folder, or from ending the command first.
+        // The locks keep the other threads from making a folder, or from ending the command first.
+        let _filling = FILLING.write();
         let folders = FOLDERS.lock();
         folders.iter().flatten().for_each(|folder| remove(folder));
         _ = emulate_default_handler(signal);

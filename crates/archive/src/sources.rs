@@ -67,7 +67,7 @@ impl Source {
         };
         let scratch = Scratch::create().map_err(Error::io(&std::env::temp_dir()))?;
         let options = Options { index_cache_bytes: INDEX_CACHE_BYTES, ..Options::default() };
-        let mut opened = self.folder.open(scratch.path(), options).map_err(&failed)?;
+        let mut opened = scratch.fill(|path| self.folder.open(path, options)).map_err(&failed)?;
         match StoppedNode::recover(cluster, node, disk, std::mem::take(&mut opened.recovered)) {
             Ok(node) => Ok((opened, node, scratch)),
             Err(StartError::Unreadable(what)) => Err(failed(runnel_store::Error::Unreadable(what))),
