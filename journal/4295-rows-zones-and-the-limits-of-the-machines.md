@@ -78,4 +78,4 @@ The crates' sources gained 11,100 lines and lost 1,900. The manual grew to 750 K
 - `array-amplification` passed in three runs of the suite although it is expected to fail. Its row stays, since nothing was aimed at it.
 - Three of the tests that 3995 lists as looser still are: `test_stored.py`, `may_await_leader` and `successors_share`. Jobs in the strained seeds now cost by their size, and reads were scaled after a seed had failed (4003).
 - `the_founding_has_a_line` misses a doubled line that comes 50 ms later, since a repeated offer looks the same. A client in overload held 462 MiB beside its limit of 128, as before, which is not traced (4230).
-- `damage_costs_a_restore_only…` once saw a count of 0 in status just after a restore, under load. It now waits for the count of 3. That the count only lags is a guess, and nobody else has checked the change.
+- `damage_costs_a_restore_only…` once saw a count of 0 in status just after a restore, under load. A wait for the count was added and taken out again: a listing had just shown the channels, so nothing shows that the test is wrong. It passed 24 further runs, and the cause is not traced.

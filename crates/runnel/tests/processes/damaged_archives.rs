@@ -52,8 +52,7 @@ async fn damage_costs_a_restore_only_the_messages_and_records_that_it_touches() 
     );
     history.restore("--accept-data-loss").await;
     assert_eq!(history.channels().await, first);
-    // Status can count the channels later than a listing shows them.
-    until("status counts 3", async || history.cluster.status(NodeId(1)).await.topics[0].channels == 3).await;
+    assert_eq!(history.cluster.status(NodeId(1)).await.topics[0].channels, 3);
     assert_eq!(history.bodies(&first[1]).await, ["hello"]);
     let client = history.cluster.client().await;
     for name in [&first[0], &first[2]] {
