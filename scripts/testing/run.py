@@ -35,13 +35,13 @@ class Result:
         return self.verdict == "passed"
 
 
-def with_preparations(suites: list[Step]) -> list[Step]:
+def with_preparations(suites: list[Step], preparations: list[Step] = PREPARATIONS) -> list[Step]:
     """Puts what the suites need before them. One step installs all system packages, since apt has a lock."""
     programs = sorted({program for suite in suites for program in suite.system})
     system = Step("system", f"scripts/needs {' '.join(programs)}")
     suites = [replace(suite, needs=(*suite.needs, "system")) if suite.system else suite for suite in suites]
     needed = {name for suite in suites for name in suite.needs}
-    return [step for step in (system, *PREPARATIONS) if step.name in needed] + suites
+    return [step for step in (system, *preparations) if step.name in needed] + suites
 
 
 class Run:
@@ -71,18 +71,22 @@ class Run:
         for step, result in results:
             if result.verdict == "FAILED" or step in running:
                 print(f"\n======== {step.name} {result.verdict}. The end of {self._log(step)}:")
-                print(*self._output(step).splitlines()[-FAILURE_LINES:], sep="\n")
+                print(*self.output(step).splitlines()[-FAILURE_LINES:], sep="\n")
         print(f"\n{'step':<18}{'result':<12}{'start':>7}{'wall':>7}{'CPU':>7}")
         for step, result in results:
             times = "".join(f"{clock(it):>7}" for it in (result.started, result.seconds, result.cpu_seconds))
             print(f"{step.name:<18}{result.verdict:<12}{times if result.seconds else ''}".rstrip())
         for step, result in results:
             if result.verdict == "FAILED":
-                print("", *PANIC.findall(self._output(step))[-MAX_PANICS:], sep="\n")
+                print("", *PANIC.findall(self.output(step))[-MAX_PANICS:], sep="\n")
         bad = [step.name for step, result in results if not result.has_passed]
         outcome = f"These did not pass: {', '.join(bad)}." if bad else "All passed."
         print(f"\n{outcome} It took {clock(self._now())} on {self._cores} cores.")
         return not bad
+
+    def output(self, step: Step) -> str:
+        log = self._log(step)
+        return log.read_text(errors="replace") if log.exists() else ""
 
     def _start_what_can(self) -> None:
         for step in list(self._waiting):
@@ -126,7 +130,7 @@ class Run:
         result = Result(verdict, started, self._now() - started, usage.ru_utime + usage.ru_stime)
         self.results[step.name] = result
         print(f"\n======== [{clock(self._now())}] {step.name} {verdict} after {clock(result.seconds)}")
-        print(self._output(step), flush=True)
+        print(self.output(step), flush=True)
 
     def _now(self) -> float:
         return time.monotonic() - self._began
@@ -134,12 +138,20 @@ class Run:
     def _log(self, step: Step) -> Path:
         return self._logs / f"{step.name}.log"
 
-    def _output(self, step: Step) -> str:
-        return self._log(step).read_text(errors="replace")
-
 
 def clock(seconds: float) -> str:
     return f"{int(seconds) // 60}:{int(seconds) % 60:02}"
+
+
+def run_and_report(run: Run) -> None:
+    """Exits with the run's verdict. A signal stops the run, which is then reported as far as it has come."""
+    for number in (signal.SIGHUP, signal.SIGINT, signal.SIGTERM):
+        signal.signal(number, lambda number, _: sys.exit(128 + number))
+    try:
+        run.carry_out()
+    finally:
+        has_passed = run.report()
+    sys.exit(0 if has_passed else 1)
 
 
 def main() -> None:
@@ -153,14 +165,8 @@ def main() -> None:
 
     os.environ["RUNNEL"] = str(TARGET / "debug/runnel")
     os.environ["PATH"] += f":/usr/sbin:/sbin:{TARGET}/tools/usr/bin"
-    run = Run(with_preparations([it for it in SUITES if it.name in chosen]), CORES, TARGET / "test-logs")
-    for number in (signal.SIGHUP, signal.SIGINT, signal.SIGTERM):
-        signal.signal(number, lambda number, _: sys.exit(128 + number))
-    try:
-        run.carry_out()
-    finally:
-        has_passed = run.report()
-    sys.exit(0 if has_passed else 1)
+    steps = with_preparations([it for it in SUITES if it.name in chosen])
+    run_and_report(Run(steps, CORES, TARGET / "test-logs"))
 
 
 if __name__ == "__main__":

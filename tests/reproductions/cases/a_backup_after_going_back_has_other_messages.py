@@ -2,7 +2,7 @@
 
 The stopped folders are copied, the new build runs and is backed up, and the operator goes back to the copies. After the second upgrade, a backup
 takes over the first one's messages, which lie at the same positions. So a restore gives messages that the cluster does not have, in place of
-acknowledged ones. OLD_RUNNEL names the build of 4c8de10f. Without it, one build does it all. With CONTROL=1 the last backup has --full.
+acknowledged ones. OLDER_RUNNEL names the build of 4c8de10f. Without it, one build does it all. With CONTROL=1 the last backup has --full.
 The promise (docs/operate/backups.md): a backup has every call that was acknowledged before the command began.
 """
 
@@ -15,7 +15,7 @@ import cluster as harness
 from operator_steps import back_up, put_back, restore
 from verdict import judge, say
 
-NEW, OLD = harness.BIN, os.environ.get("OLD_RUNNEL", harness.BIN)
+NEW, OLD = harness.BIN, os.environ.get("OLDER_RUNNEL", harness.BIN)
 NAMES = [f"account{n}" for n in range(12)]
 
 

@@ -1,6 +1,6 @@
 """One node of three is restarted with the new build, which refuses its peers. The old build then refuses that node's folder.
 
-OLD_RUNNEL names the build of 4c8de10f. With CONTROL=1 the node is restarted with the old build both times. The promise (docs/operate,
+OLDER_RUNNEL names the build of 4c8de10f. With CONTROL=1 the node is restarted with the old build both times. The promise (docs/operate,
 "Restart or upgrade"): a node refuses a peer that it can't understand "and changes nothing; put the other binary back".
 """
 
@@ -11,8 +11,8 @@ import time
 import cluster as harness
 from verdict import judge, require, say
 
-require("OLD_RUNNEL" in os.environ, "Set OLD_RUNNEL.")
-NEW, OLD = harness.BIN, os.environ["OLD_RUNNEL"]
+require("OLDER_RUNNEL" in os.environ, "Set OLDER_RUNNEL.")
+NEW, OLD = harness.BIN, os.environ["OLDER_RUNNEL"]
 harness.BIN = OLD
 cluster = harness.Cluster(3, shards=4)
 cluster.cli("send", "order", "paid", check=True)
