@@ -407,3 +407,4 @@ When you add an entry, add one line for it to the list where it belongs.
 - [4230](4230-the-check-of-relief-and-scattered-replicas.md) Relief, scattered replicas, a restore and mixed releases kept the promises on nine to thirteen real nodes.
 - [4295](4295-rows-zones-and-the-limits-of-the-machines.md) The balance: what rows, packing, relief and users' paths gave, what limits the machines, and what is open.
 - [4400](4400-the-changelog-up-to-34fe1255.md) The steps for upgrading from builds before `34fe1255`, moved out of the changelog.
+- [4380](4380-a-recount-hid-the-channels.md) A restore begins a recount, during which status now tells the last count of channels and bytes.

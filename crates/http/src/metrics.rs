@@ -163,6 +163,11 @@ const CENSUS: &[(&str, Figure, &str)] = &[
         |topic| topic.oldest_unread_age as f64 / 1e3,
         "No unread message is older.",
     ),
+    (
+        "recounting",
+        |topic| u8::from(topic.is_incomplete).into(),
+        "1 while the topic is being counted again, so that its other gauges may be too low.",
+    ),
 ];
 
 #[derive(Debug)]

@@ -214,7 +214,7 @@ impl<'a> Walk<'a> {
         let summary = &self.replica.reader.summary;
         let is_miscounted = summary.topics.iter().any(|eras| {
             let mut told = TopicCensus::default();
-            eras.stats.add_to(&mut told, summary.time);
+            eras.stats.add_counted_to(&mut told, summary.time);
             (told.unread_channels, told.unread_bytes)
                 != self.unread.get(&eras.topic().id).copied().unwrap_or_default()
         });

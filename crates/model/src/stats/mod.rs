@@ -398,8 +398,16 @@ impl Stats {
         Ok(())
     }
 
-    /// Adds this shard to what is told of a topic.
+    /// Adds this shard to what is told of a topic. Its channels and unread bytes are those of [`Stats::usage`], so a
+    /// recount does not make them vanish.
     pub fn add_to(&self, sum: &mut TopicCensus, now: LogTime) {
+        self.add_counted_to(sum, now);
+        sum.channels += self.unfound_channels;
+        sum.unread_bytes += self.unfound_bytes;
+    }
+
+    /// Like [`Stats::add_to`], but without the records that a recount has yet to reach.
+    pub fn add_counted_to(&self, sum: &mut TopicCensus, now: LogTime) {
         sum.channels += self.channels(now);
         sum.unread_channels += self.unread.count();
         sum.unread_bytes += self.unread_bytes;

@@ -156,7 +156,7 @@ fn assert_unread_listed(
 /// The stats have exactly what the records have, but that the dead and the resumed may linger in it.
 fn assert_counted<'a>(summary: &Summary, topic: TopicId, records: impl Iterator<Item = &'a Record>) {
     let (mut told, mut found) = (TopicCensus::default(), TopicCensus::default());
-    summary.eras(topic).expect("it is the summary's").stats.add_to(&mut told, summary.time);
+    summary.eras(topic).expect("it is the summary's").stats.add_counted_to(&mut told, summary.time);
     for record in records.filter(|record| record.is_in_use()) {
         if record.is_uncounted {
             assert!(told.is_incomplete, "a recount has missed a channel\n{record:?}");

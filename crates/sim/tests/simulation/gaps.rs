@@ -147,3 +147,27 @@ fn a_suspension_for_a_duration_keeps_its_length_through_a_long_gap() {
         assert_eq!(world.hold(hold).taken, [message]);
     });
 }
+
+/// A gap begins a recount, as it does after a restore.
+#[test]
+fn status_counts_every_channel_while_a_gap_has_them_counted_again() {
+    unjudged(1, |world, client| {
+        for name in ["a", "b", "c"] {
+            let send = world.send(client, &Subject::new("default", name), 10);
+            world.outcome(send).unwrap();
+        }
+        let census = |world: &World| world.status(A).unwrap().topics.remove(0);
+        let before = census(world);
+        assert_eq!(before.channels, 3);
+        world.run_for(seconds(3));
+        world.cut_power(A);
+        world.run_for(seconds(60));
+        world.start(A);
+        world.run_until("a recount begins", seconds(10), |world| census(world).is_incomplete);
+        world.run_until("the recount ends", seconds(10), |world| {
+            let told = census(world);
+            assert_eq!((told.channels, told.unread_bytes), (before.channels, before.unread_bytes));
+            !told.is_incomplete
+        });
+    });
+}
