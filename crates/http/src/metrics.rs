@@ -1,5 +1,8 @@
 //! `/metrics`: this node alone, from one status. The series grow with topics and with the nodes that it shares
-//! shards with, and never with channels, clients or shards.
+//! shards with, and never with channels, clients or shards. `docs/reference/metrics.md` is generated from the help texts here.
+
+#[cfg(test)]
+mod reference;
 
 use std::collections::BTreeMap;
 use std::fmt;
@@ -33,12 +36,12 @@ const CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset
 /// The node's counters that are promised to operators. The others, in `runnel node status`, may change.
 const COUNTERS: &[(&str, &str)] = &[
     ("sends", "Messages acknowledged."),
-    ("commits", "Commits acknowledged."),
+    ("commits", "Commit calls acknowledged. Each may cover many messages."),
     ("committed_messages", "Messages that commits have moved their groups past."),
     ("live_deliveries", "Messages pushed to a holder that was caught up."),
     ("backlog_deliveries", "Messages pushed after waiting."),
-    ("births", "Channels that began a life."),
-    ("deaths", "Channels that expired or were deleted."),
+    ("births", "Channels created."),
+    ("deaths", "Channels deleted or expired. Expiries while a shard has no leader are missed."),
     ("suspensions", "Suspensions. They are not failures."),
     ("failures", "Calls of `fail`."),
     ("displacements", "Holds ended by a newer attach."),
@@ -50,18 +53,18 @@ const COUNTERS: &[(&str, &str)] = &[
     ("shed", "Calls refused for overload or a full disk."),
     ("cancelled_reads", "Reads that the disk was spared, because nobody awaited them or it was too late."),
     ("cold_messages", "Messages moved to the bucket, on their leader."),
-    ("cold_bytes", "What those take there."),
+    ("cold_bytes", "Bytes moved to the bucket."),
     ("cold_reads", "Reads that needed the bucket."),
     ("cold_failures", "Reads from the bucket and uploads to it that have failed."),
     ("late_reads", "Reads, listings and follows refused because the disk could not do them in time."),
-    ("refused_tokens", "Connections and renewals refused for a missing, bad or expired access token."),
+    ("refused_tokens", "Native connections and renewals refused for a missing, bad or expired access token."),
     ("forbidden", "Calls that an access token did not grant."),
     ("relays", "Clients' connections that this node has relayed to another."),
-    ("relay_failures", "Connections that it was asked to relay, and whose target it could not reach."),
+    ("relay_failures", "Requests for a relay whose target this node could not reach."),
     ("relayed_bytes", "Bytes relayed, in both directions."),
     ("bytes_to_other_zones", "Bytes written to nodes of other zones, with TLS and without packet headers."),
-    ("bytes_from_clients", "Bytes read from clients of the protocol, counted in the same way."),
-    ("bytes_to_clients", "Bytes written to them."),
+    ("bytes_from_clients", "Bytes read from native clients, with TLS and without packet headers."),
+    ("bytes_to_clients", "Bytes written to native clients, with TLS and without packet headers."),
     ("elections", "Elections won, other than by a handover."),
     ("handovers", "Leaderships offered to another replica."),
     ("rebalances", "Times that leaders were placed anew for an uneven load."),
@@ -70,7 +73,7 @@ const COUNTERS: &[(&str, &str)] = &[
     ("damaged_segments", "Files of messages in which damage was found."),
     ("repaired_messages", "Damaged or missing messages that were replaced by an intact copy."),
     ("copies_discarded", "Outdated copies of shards discarded to make room for a transfer."),
-    ("log_offers_taken", "Batches of entries that a candidate took from a replica which has only its log."),
+    ("log_offers_taken", "Batches of entries that a candidate took from a log-only replica."),
     ("clock_leaps", "Times that this node's wall clock has leapt away from the cluster's time."),
     ("loads", "Channels looked up in the index, for not being in memory."),
     ("checkpoints", "Checkpoints made durable."),
@@ -79,7 +82,7 @@ const COUNTERS: &[(&str, &str)] = &[
         "bucket_checks",
         "Times that the node has checked in the bucket whether another copy of its folder has run.",
     ),
-    ("background_rest_millis", "Time for which background threads have rested, to let messages go first."),
+    ("background_rest_millis", "Time that copies, merges and replays have yielded to live messages."),
     ("worker_pauses", "Times that several workers were paused for a control step."),
 ];
 
@@ -91,7 +94,7 @@ const SIZES: &[(&str, &str, &str)] = &[
         "relayed_connections",
         "Clients' connections that it is relaying to other nodes.",
     ),
-    ("workers", "workers", "Threads that run its shards and sockets."),
+    ("workers", "workers", "Threads that run shards and sockets."),
     ("holds", "holds", "Channels that have a holder, for each group."),
     ("pool_memberships", "pool_members", "Members of pools, counted in each shard that they have joined."),
     ("follows", "follows", "Reads that are waiting for a message, or for their turn."),
@@ -101,7 +104,7 @@ const SIZES: &[(&str, &str, &str)] = &[
     (
         "backup_age_seconds",
         "backup_age_seconds",
-        "Age of the last complete online backup, or 0 if there is none.",
+        "Age of the last complete online backup or of the one restored, or 0 if there is none.",
     ),
     ("has_set_aside", "has_set_aside", "1 while its data folder has data that was set aside."),
     ("disk_nearly_full", "disk_nearly_full", "1 while the disk is nearly full."),
@@ -149,19 +152,23 @@ const SIZES: &[(&str, &str, &str)] = &[
 type Figure = fn(&TopicCensus) -> f64;
 const CENSUS: &[(&str, Figure, &str)] = &[
     ("live_channels", |topic| topic.channels as f64, "Channels in the shards that this node leads."),
-    ("unread_channels", |topic| topic.unread_channels as f64, "Those that have something unread."),
-    ("suspended_channels", |topic| topic.suspended_channels as f64, "Those that are suspended."),
-    ("parked_channels", |topic| topic.parked_channels as f64, "Those that have used up their attempts."),
+    ("unread_channels", |topic| topic.unread_channels as f64, "Channels with something unread."),
+    ("suspended_channels", |topic| topic.suspended_channels as f64, "Suspended channels."),
+    (
+        "parked_channels",
+        |topic| topic.parked_channels as f64,
+        "Channels whose next message has used up its attempts.",
+    ),
     (
         "crash_looping_channels",
         |topic| topic.crash_looping_channels as f64,
-        "Those that back off for long, because their workers keep dying.",
+        "Channels that back off for long, because their workers keep dying.",
     ),
-    ("unread_bytes", |topic| topic.unread_bytes as f64, "The size of their unread messages."),
+    ("unread_bytes", |topic| topic.unread_bytes as f64, "The size of the unread messages."),
     (
         "oldest_unread_age_seconds",
         |topic| topic.oldest_unread_age as f64 / 1e3,
-        "No unread message is older.",
+        "An upper bound on the age of unread messages, suspended and parked ones included.",
     ),
     (
         "recounting",
@@ -245,15 +252,19 @@ impl Collector for Scrape {
         page.gauge("http_live_reads", "Long-polls and event streams under way.", reads as f64)?;
         page.gauge(
             "http_unwritten_bytes",
-            "Answers that wait for their callers to read.",
+            "Bytes that wait for HTTP callers to read them.",
             unwritten_bytes as f64,
         )?;
-        page.counter("http_cuts", "Answers given up because their callers did not read.", cuts)?;
+        page.counter("http_cuts", "HTTP answers given up because their callers did not read.", cuts)?;
         let AuditCounts { written, waiting, dropped, dropped_refusals } = self.audit;
         page.counter("audit_lines", "Lines written to the audit log.", written)?;
-        page.gauge("audit_waiting_lines", "Lines that its sink has yet to take.", waiting as f64)?;
+        page.gauge("audit_waiting_lines", "Lines of the audit log that wait to be written.", waiting as f64)?;
         page.counter("audit_dropped_lines", "Allowed calls that the audit log had no room for.", dropped)?;
-        page.counter("audit_dropped_refusals", "Refusals that it has only counted.", dropped_refusals)?;
+        page.counter(
+            "audit_dropped_refusals",
+            "Refusals that the audit log had no room for.",
+            dropped_refusals,
+        )?;
         let refused = [("token_keys", self.key_file.is_refused), ("tls", self.has_refused_tls_files)];
         page.gauges(
             "file_refused",
@@ -263,7 +274,7 @@ impl Collector for Scrape {
         )?;
         page.gauge(
             "skipped_token_keys",
-            "Signing keys in the file that it can't use.",
+            "Signing keys in --token-keys that the node can't use.",
             self.key_file.skipped_keys as f64,
         )?;
         page.gauge(
@@ -274,12 +285,12 @@ impl Collector for Scrape {
         let left = self.certificate_time_left.map_or(f64::INFINITY, |left| left.as_secs_f64());
         page.gauge(
             "certificate_left_seconds",
-            "How long its certificate is still valid. Infinite without TLS.",
+            "Time until the node's certificate or an intermediate one expires. Infinite without TLS.",
             left,
         )?;
         if let Some((size, free)) = self.disk {
             page.gauge("disk_size_bytes", "The size of the data folder's file system.", size)?;
-            page.gauge("disk_free_bytes", "What is free of it.", free)?;
+            page.gauge("disk_free_bytes", "The free space of the data folder's file system.", free)?;
         }
         page.stream_requests(&self.stream_requests)?;
         let Some(status) = &self.status else { return Ok(()) };
@@ -307,7 +318,7 @@ impl Page<'_> {
             self.gauge("led_calls_per_second", help, calls as f64)?;
         }
         if let Some(&micros) = status.counters.get("input_wait_micros") {
-            let help = "How late its ticks have lately been, or how long its clients have waited to be read.";
+            let help = "How late the node's ticks have been, or how long clients have waited to be read, up to 50 ms.";
             self.gauge("input_wait_seconds", help, micros as f64 / 1e6)?;
         }
         if let Some(&millis) = status.counters.get("read_wait_millis") {
@@ -324,10 +335,15 @@ impl Page<'_> {
         }
         self.replicas(&status.replicas)?;
         let timings = status.timings.clone().unwrap_or_default();
-        self.histogram("acknowledgment", "From reading a send to answering it.", timings.acknowledgment)?;
+        self.histogram(
+            "acknowledgment",
+            "From reading a send to answering it, without the network, waits to be read and retries.",
+            timings.acknowledgment,
+        )?;
         let live = "From reading a send to pushing it to a holder that was caught up.";
         self.histogram("live_delivery", live, timings.live_delivery)?;
-        let backlog = "The age of a message that is pushed after waiting.";
+        let backlog =
+            "The age of a message that is pushed after waiting, as for a holder or in a suspension.";
         self.histogram("backlog_delivery", backlog, timings.backlog_delivery)?;
         self.histogram("sync", "Writing and syncing one batch of the log.", timings.sync)
     }
@@ -351,7 +367,11 @@ impl Page<'_> {
                 family.encode_family(&[("topic", topic), ("group", group)])?.encode_gauge(&value)
             })
         };
-        of_pools("runnel_pool_members", "Members of the group's largest pool.", |pools| pools.members)?;
+        of_pools(
+            "runnel_pool_members",
+            "Members of the group's largest pool. Take the largest of all nodes.",
+            |pools| pools.members,
+        )?;
         let help = "At least so many channels wait for a member to have room.";
         of_pools("runnel_pool_queued_channels", help, |pools| pools.queued_channels)?;
         let backlog = |topic| backlogs.get(topic).copied().unwrap_or_default();
@@ -371,7 +391,7 @@ impl Page<'_> {
                 *stopped.entry(problem.main_cause().name()).or_default() += shards.len() as f64;
             }
         }
-        let help = "Shards that accept no sends or cannot deliver, as far as this node can tell.";
+        let help = "Shards that accept no sends or cannot deliver. Several nodes count the same shard, so do not add them up.";
         self.gauges("stopped_shards", help, "cause", stopped)?;
         let joiners = diagnosis.problems.iter().filter(|problem| problem.main_cause() == Cause::Joining);
         self.gauge("waiting_joiners", "Nodes that ask this one to let them join.", joiners.count() as f64)
@@ -381,7 +401,10 @@ impl Page<'_> {
         let (name, help) = ("runnel_worker_paused_seconds", "Time for which several workers were paused.");
         let mut paused = self.0.encode_descriptor(name, help, None, MetricType::Counter)?;
         paused.encode_counter::<NoLabelSet, _, f64>(&times.paused.as_secs_f64(), None)?;
-        let (name, help) = ("runnel_worker_busy_seconds", "Time that each worker has spent working.");
+        let (name, help) = (
+            "runnel_worker_busy_seconds",
+            "Each worker's busy time. A rate near 1 for all means too few cores, and for one a hot shard.",
+        );
         let mut family = self.0.encode_descriptor(name, help, None, MetricType::Counter)?;
         times.busy.iter().enumerate().try_for_each(|(worker, busy)| {
             family
@@ -391,7 +414,10 @@ impl Page<'_> {
     }
 
     fn stream_requests(&mut self, by_status: &BTreeMap<u16, u64>) -> fmt::Result {
-        let (name, help) = ("runnel_stream_requests", "HTTP requests for streams that were answered.");
+        let (name, help) = (
+            "runnel_stream_requests",
+            "HTTP requests for streams that were answered. A 504 is an unknown outcome.",
+        );
         let mut family = self.0.encode_descriptor(name, help, None, MetricType::Counter)?;
         by_status.iter().try_for_each(|(status, count)| {
             family.encode_family(&[("status", *status)])?.encode_counter::<NoLabelSet, _, u64>(count, None)

@@ -57,7 +57,7 @@ pub struct Args {
     // This ends the cluster even if its test runner dies without a teardown. The gain was not measured. It is
     // off because the cluster would stop at once if started without standard input. Turn it on in fixtures
     // (journal 270).
-    /// For a program that starts the cluster: print one line of JSON when it is ready, and stop when standard input closes
+    /// For a program that starts the cluster: print its `nodes` as one line of JSON when it is ready, and stop when standard input closes
     #[arg(long)]
     supervised: bool,
 }

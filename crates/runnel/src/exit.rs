@@ -13,7 +13,8 @@ pub const HELP: &str = "Exit status:
   2  wrong usage
   3  refused: the call certainly had no effect
   4  unknown: the call may or may not have taken effect
-  5  `serve`: the node has been removed from its cluster, or has been replaced by another machine, a restore or a salvage";
+  5  `serve`: the node has been removed from its cluster, or has been replaced by another machine, a restore or a salvage
+  141  standard output was closed, as by `| head`";
 
 const REFUSED: u8 = 3;
 pub const UNKNOWN: u8 = 4;

@@ -1,5 +1,5 @@
 //! The one binary: a node, a cluster to play with, a client for people and scripts, and the tools that
-//! measure and judge a cluster. `docs/reference/cli.md` describes the commands.
+//! measure and judge a cluster. `docs/reference/cli.md` is generated from the help texts.
 
 mod audit;
 mod backup;
@@ -17,6 +17,8 @@ mod migrate;
 mod output;
 mod provider;
 mod quota;
+#[cfg(test)]
+mod reference;
 mod serve;
 mod token;
 mod turns;
@@ -35,8 +37,22 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 #[command(name = "runnel", version, after_help = format!("Start with `runnel dev`.\n\n{}", exit::HELP))]
 enum Command {
     /// Start a cluster on this machine, each node its own process
+    ///
+    /// It lists each node's address and process id, and the command that restarts it. Ctrl-C stops them all.
+    /// With --supervised, each of `nodes` has an `id`, `address`, `http`, `pid`, `log`, and a `config` for `serve`.
     Dev(dev::Args),
     /// Run one node
+    ///
+    /// On an empty folder the node waits until `runnel cluster init` founds a cluster, or until the cluster at
+    /// --join admits it. The same command restarts it, whether its folder was kept or emptied. A node is known by
+    /// the address that it advertises, which can't change.
+    ///
+    /// A flag wins over the environment, and the environment over --config. `RUNNEL_LOG=debug` logs more to
+    /// standard error.
+    ///
+    /// On SIGTERM or SIGINT the node hands over the shards that it leads, and ends within 26 s. It aborts if a
+    /// thread panics, so run it under a supervisor. It ignores SIGHUP, and takes up changed certificates and token
+    /// keys by itself.
     Serve(Box<serve::Args>),
     /// Convert a stopped node's data folder from disk format 2
     Migrate(migrate::Args),

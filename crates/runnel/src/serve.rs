@@ -39,7 +39,7 @@ const OPEN_FILES_WITHOUT_CEILING: u64 = 10_240;
 pub struct Args {
     #[command(flatten)]
     settings: Settings,
-    /// A TOML file with any of these settings, written as in `cache_bytes = "1GiB"`
+    /// A TOML file with any of these settings, written as in `cache_bytes = "1GiB"`. A relative `data` starts at its folder
     #[arg(long, env = "RUNNEL_CONFIG", value_name = "FILE")]
     config: Option<PathBuf>,
 }
@@ -51,7 +51,7 @@ pub struct Settings {
     /// The address for clients and other nodes alike [default: 127.0.0.1:7400]
     #[arg(long, env = "RUNNEL_LISTEN", value_name = "HOST:PORT")]
     pub listen: Option<String>,
-    /// The address by which they know it, if that is another, as with --listen 0.0.0.0:7400
+    /// The address by which others know the node, as is needed with --listen 0.0.0.0:7400 [default: --listen]
     #[arg(long, env = "RUNNEL_ADVERTISE", value_name = "HOST:PORT")]
     pub advertise: Option<String>,
     /// The node's folder, which is created if it is missing
@@ -81,10 +81,10 @@ pub struct Settings {
     /// The number of shards with which a new cluster is founded
     #[arg(long, env = "RUNNEL_SHARDS", value_name = "N", value_parser = clap::value_parser!(u32).range(1..))]
     pub shards: Option<u32>,
-    /// Memory for cached channels, such as 512MiB
+    /// Memory for cached channels. The newest messages take up to an eighth as much besides [default: 1GiB, or less with under 8 GiB]
     #[arg(long, env = "RUNNEL_CACHE_BYTES", value_name = "SIZE")]
     pub cache_bytes: Option<ByteSize>,
-    /// How much a second the node takes of shards that are moved to it [default: 64MiB]
+    /// How much a second the node takes of shards that are moved to it. Rebuilding lost replicas is not limited [default: 64MiB]
     #[arg(long, env = "RUNNEL_MOVE_RATE", value_name = "SIZE")]
     pub move_rate: Option<ByteSize>,
     /// The most threads for shards and sockets. The load decides how many run [default: three for every four cores]
@@ -113,7 +113,7 @@ pub struct Settings {
     /// Serve streams, metrics, probes and the console here, such as 127.0.0.1:7480
     #[arg(long, env = "RUNNEL_HTTP", value_name = "HOST:PORT")]
     pub http: Option<String>,
-    /// Further names under which that is asked, where no tokens are needed
+    /// Further host names under which a node without tokens answers HTTP
     #[arg(long, env = "RUNNEL_HTTP_HOSTS", value_name = "A,B", value_delimiter = ',', value_parser = crate::units::parse_item)]
     pub http_hosts: Vec<String>,
     /// The origins whose pages may use streams, or * [default: loopback ones; with --token-keys, all]
@@ -138,7 +138,7 @@ pub struct Settings {
     /// The node's certificate [default: node.pem in --tls]
     #[arg(long, env = "RUNNEL_TLS_CERT", value_name = "FILE", help_heading = "Security", value_parser = any_path)]
     pub tls_cert: Option<PathBuf>,
-    /// Its private key [default: node.key in --tls]
+    /// The node's private key [default: node.key in --tls]
     #[arg(long, env = "RUNNEL_TLS_KEY", value_name = "FILE", help_heading = "Security", value_parser = any_path)]
     pub tls_key: Option<PathBuf>,
     /// The authorities that vouch for nodes [default: ca.pem in --tls]
@@ -207,13 +207,13 @@ pub struct Settings {
     /// The most callers that have yet to prove who they are [default: 4096]
     #[arg(long, env = "RUNNEL_MAX_UNAUTHENTICATED", value_name = "N", help_heading = "Limits")]
     pub max_unauthenticated: Option<usize>,
-    /// How long they have for TLS, and again for saying who they are [default: 3s]
+    /// How long a caller has for TLS, and again for proving who it is [default: 3s]
     #[arg(long, env = "RUNNEL_HANDSHAKE_TIME", value_name = "DURATION", help_heading = "Limits")]
     #[arg(value_parser = crate::units::parse_finite_duration)]
     #[serde(serialize_with = "humantime_serde::serialize", skip_serializing_if = "Option::is_none")]
     #[serde(deserialize_with = "crate::units::finite_duration_in_file")]
     pub handshake_time: Option<Duration>,
-    /// The largest frame from them [default: 16KiB]
+    /// The largest frame from a caller that has yet to prove who it is [default: 16KiB]
     #[arg(long, env = "RUNNEL_MAX_HELLO_BYTES", value_name = "SIZE", help_heading = "Limits")]
     pub max_hello_bytes: Option<ByteSize>,
     /// The largest frame from a client [default: 4MiB]

@@ -1,4 +1,4 @@
-"""docs/reference/cli.md gives `cargo install` without `--locked`, which ignores Cargo.lock. The pinned lsm-tree must still compile then.
+"""docs/installing.md gives `cargo install` without `--locked`, which ignores Cargo.lock. The pinned lsm-tree must still compile then.
 
 A case has no network, so this one builds only that crate, with the newest versions in Cargo's cache. Run `cargo info sfa`
 outside the project first, which puts the newest `sfa` there.
@@ -9,9 +9,9 @@ from verdict import judge, require
 
 root = pathlib.Path(runnel.__file__).resolve().parents[4]
 require(shutil.which("cargo"), "The program `cargo` is missing.")
-commands = re.findall(r"cargo install [^`\n]*crates/runnel[^`\n]*", (root / "docs/reference/cli.md").read_text())
+commands = re.findall(r"cargo install [^`\n]*crates/runnel[^`\n]*", (root / "docs/installing.md").read_text())
 if all("--locked" in command for command in commands):
-    judge(True, "docs/reference/cli.md has no `cargo install` without `--locked`.")
+    judge(True, "docs/installing.md has no `cargo install` without `--locked`.")
 wanted = re.findall(r"^(?:lsm-tree|sfa) = .*$", (root / "Cargo.toml").read_text(), re.M)
 os.mkdir("src")
 pathlib.Path("src/lib.rs").touch()

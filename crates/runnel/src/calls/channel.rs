@@ -23,6 +23,9 @@ pub enum Command {
     /// List a topic's channels, shard by shard
     List(List),
     /// Stop delivering from a channel for a while. Sends are still accepted
+    ///
+    /// The channel's holder can neither lift nor shorten this. Without --group it also covers groups that are added
+    /// later.
     Suspend(Suspend),
     /// End a suspension, a back-off or parking
     Resume {

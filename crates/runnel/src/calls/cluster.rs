@@ -18,6 +18,11 @@ pub enum ClusterCommand {
     /// With TLS it needs a node's certificate, so give --tls.
     Init,
     /// Show each node's state, and the shards that are moving or not whole
+    ///
+    /// It asks each node, so it needs no leader, and it ends with status 0 if any node answers. A script should
+    /// read `healthy` from --json, which says that every shard is fully replicated and serves, no node has a fault,
+    /// and none waits to join. `at_rest` says that nothing is under way, and each of `problems` has `shards`,
+    /// `causes`, `summary` and `remedies`.
     Status {
         /// Show every shard
         #[arg(long)]

@@ -34,14 +34,26 @@ pub use connection::Connection;
 #[derive(Debug, Subcommand)]
 pub enum Command {
     /// Send a message, and print its position once it is durable
+    ///
+    /// With --lines, what is stored is always the start of the input. After a failure or Ctrl-C the command says
+    /// how far that is, and a refusal after the first line ends it with status 1. Lines end in LF or CRLF. A
+    /// byte-order mark is dropped, and UTF-16 is refused.
     Send(Connected<messages::Send>),
     /// Watch a channel: print its latest and new messages, without disturbing its holder or committing
+    ///
+    /// It waits for a channel that does not exist, does not put off its expiry, and runs until Ctrl-C or the end of
+    /// a closed channel.
     Tail(Connected<tail::Tail>),
     /// Take a channel from its holder, then print and commit its unread and new messages
+    ///
+    /// It ends with status 3 if someone else takes the channel. Whatever a pipe has taken is committed, so use -n
+    /// and not `| head`.
     Consume(Connected<messages::Consume>),
     /// Join a pool, then print and commit the unread messages of any channel that has no holder
     Work(Connected<work::Work>),
     /// Replay a channel's messages, and move nothing
+    ///
+    /// It is refused with `NOT_HELD` if the start has gone, or if a restore or a salvage may have undone --from.
     Read(Connected<messages::Read>),
     /// Inspect, list, suspend, resume or delete channels
     #[command(arg_required_else_help = true)]

@@ -29,6 +29,9 @@ pub enum Command {
     /// List the topics with their settings
     List,
     /// Change the settings that are named, and leave the others
+    ///
+    /// It ends once every shard has the change. If the outcome is unknown, bring back the shard that `runnel
+    /// cluster status` names, and run it again.
     Set {
         #[command(flatten)]
         settings: Settings,
