@@ -2,7 +2,7 @@
 //!
 //! A [`history`] is what clients asked and got back. [`check`] judges one in memory and
 //! [`check_files`] one on disk. A violation is reported only if no order of the concurrent calls, and no
-//! fate of the unknown ones, explains what was seen. `docs/internals/history.md` lists the rules and their limits.
+//! fate of the unknown ones, explains what was seen. `docs/internals/history.md` says what a history cannot show.
 //!
 //! No promise relates two channels, so each is judged alone: `facts` works out what must and what may
 //! have been true of it at each moment, and `rules` holds every answer and delivery against that.

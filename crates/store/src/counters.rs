@@ -18,7 +18,8 @@ impl Counter {
 
 macro_rules! counters {
     ($($name:ident),* $(,)?) => {
-        /// All the totals. `docs/internals/storage.md` says what each counts.
+        /// All the totals. `index_*` count what was ingested, in all and by the kind of key. `message_reads` are those for clients
+        /// and leaders, `segment_reads` those for any reason, and `span_reads` those of several messages at once.
         #[derive(Debug, Default)]
         pub struct Counters {
             $(pub $name: Counter),*

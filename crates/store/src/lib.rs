@@ -3,7 +3,7 @@
 //! Nothing here starts a thread, reads a clock or draws a random number. A node's threads call in,
 //! or a simulator does, and only the [`Disk`] and the [`Index`] differ between the two.
 //!
-//! Start at [`Folder`] and [`Store`]. `docs/internals/storage.md` describes every file, frame and key.
+//! Start at [`Folder`] and [`Store`]. `docs/internals/storage.md` is the tour.
 
 mod backup;
 mod catalog;

@@ -1,6 +1,6 @@
 //! The figures of a run, as JSON through serde and as a summary through `Display`.
 //!
-//! `docs/reference/benchmarks.md` defines each. `None` means that the run had no such event.
+//! `docs/reference/benchmarks.md` defines the main ones. `None` means that the run had no such event.
 
 mod measurements;
 pub mod summary;
@@ -31,10 +31,12 @@ pub struct Report {
     cores_for_generator: usize,
     measured_s: usize,
     channels_live: i64,
+    /// Sends scheduled, timed or not.
     offered_per_s: f64,
     delivered_per_s: f64,
     commits_per_s: f64,
     births_per_s: f64,
+    /// A death is silent, so it is counted when it is due, and a sample is inspected.
     deaths_per_s: f64,
     sends_failed: u64,
     timed_messages: u64,
@@ -43,6 +45,7 @@ pub struct Report {
     faults: usize,
     faults_planned: usize,
     availability: Option<runnel_check::availability::Exercised>,
+    /// How far the shards' terms rose, handovers included.
     elections: u64,
     deliver_p50_ms: Option<f64>,
     deliver_p99_ms: Option<f64>,
@@ -74,12 +77,16 @@ pub struct Report {
     nodes_read: Option<f64>,
     machine_cores: Option<f64>,
     machine_cpu_us_per_msg: Option<f64>,
+    /// The mean of each second's busiest machine.
     busiest_machine_cores: Option<f64>,
+    /// TCP segments in and out of the nodes' machines. One between two nodes counts at both.
     packets_per_msg: Option<f64>,
     broker_rss_bytes: Option<u64>,
     largest_node_rss_bytes: Option<u64>,
     rss_bytes_per_channel_replica: Option<f64>,
+    /// `write_bytes` of `/proc/PID/io`, which counts what is dirtied in the page cache.
     broker_written_bytes_per_s: Option<f64>,
+    /// The blocks of the nodes' files at the end of the measured time, without their reserves.
     disk_bytes_held: Option<u64>,
     generator_lag_p50_ms: Option<f64>,
     generator_lag_p99_ms: Option<f64>,
@@ -88,9 +95,11 @@ pub struct Report {
     stages: Stages,
     classes: BTreeMap<String, ClassReport>,
     fault_log: Vec<FaultReport>,
+    /// Replicas moved beside the least possible, and each node's replicas, leaders and cores in the last 10 s.
     placement: Option<Placement>,
     steps: Vec<Period>,
     calls: BTreeMap<String, u64>,
+    /// The change of the nodes' own counters over the measured time. A node that was restarted counts from then.
     counters: BTreeMap<String, i64>,
     counters_at_end: BTreeMap<String, u64>,
     violation_examples: Vec<String>,
