@@ -3,6 +3,7 @@
 import { hostname } from "node:os";
 
 import { Admin } from "./admin.js";
+import { type Appended, appendedFrom } from "./appended.js";
 import { type TokenOptions, sourceOf } from "./bearer.js";
 import { type AnswerTo, Call, type CallOptions } from "./calls.js";
 import { Dialer, checkClusterId, newClientId, splitAddress } from "./dialer.js";
@@ -19,13 +20,11 @@ import { Pool } from "./pool.js";
 import {
   APPEND_OPTIONS,
   type AppendOptions,
-  type Appended,
   FOLLOW_OPTIONS,
   type FollowOptions,
   type Followed,
   type Outgoing,
   append,
-  appendedFrom,
   follow,
   followCall,
   generationFor,

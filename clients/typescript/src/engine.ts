@@ -3,6 +3,7 @@
 import { inspect } from "node:util";
 
 import { onAbort } from "./aborts.js";
+import { appendedFrom } from "./appended.js";
 import { type TokenSource, provide } from "./bearer.js";
 import type { AnswerTo, Call, CallOptions } from "./calls.js";
 import type { Events } from "./core/records.js";
@@ -11,10 +12,7 @@ import { Driver, clock } from "./driver.js";
 import { ConditionFailed, HoldLost, Refused, type RunnelError, Unknown, ignore } from "./errors.js";
 import { Failures, SendPromise, WriterPromise } from "./failures.js";
 import type { History } from "./history.js";
-import type { Holding } from "./holding.js";
 import * as limits from "./limits.js";
-import type { Member } from "./member.js";
-import { appendedFrom } from "./streams.js";
 import { type Location, Message, Position, type Stats, channelFrom, pageGenerations } from "./values.js";
 import * as wire from "./wire/runnel.js";
 
@@ -30,6 +28,23 @@ export interface Settings {
 
 /** Gives turns a client's engine. */
 export const ENGINE = Symbol("engine");
+
+/** What the engine asks of a hold that it hands the core's events to. */
+interface HoldListener {
+  givenUpAfter: Position | undefined;
+  deliver(message: Message): void;
+  handleMore(): void;
+  handleTook(event: wire.Followed, round: number): void;
+  revoke(): void;
+  lose(reason: HoldLost): void;
+}
+
+/** What the engine asks of a member of a pool. */
+interface MemberListener {
+  readonly changed: { wake(): void };
+  handleLent(hold: number, channel: Uint8Array, held: wire.Held): void;
+  end(failure?: Refused): void;
+}
 
 interface TurnServer {
   begin(attempt: number, turn: string): void;
@@ -74,8 +89,8 @@ export function abortedUnsent(signal: AbortSignal): Refused {
 
 export class Engine extends Driver implements Events {
   /** The holds and members that the core may still have news of. */
-  readonly holds = new Map<number, Holding>();
-  readonly members = new Map<number, Member>();
+  readonly holds = new Map<number, HoldListener>();
+  readonly members = new Map<number, MemberListener>();
   /** The errors with which its calls have ended, unless their signals ended them. */
   readonly ownErrors = new WeakSet<RunnelError>();
   /** The watchers and servers of turns by their calls' ids, and their running attempts. */

@@ -1,6 +1,6 @@
 /** How a call ends when it is not ok, and how a hold does. */
 
-import type { Appended } from "./streams.js";
+import type { Appended } from "./appended.js";
 import type { Code } from "./wire/runnel.js";
 
 /** The causes that are found outside the core, whose errors bring their own words. */

@@ -5,7 +5,7 @@
  * time, and would find a hole when it looked at them.
  */
 
-import type { Engine } from "./engine.js";
+import type { Driver } from "./driver.js";
 import { Refused } from "./errors.js";
 import { collectGarbageIfAffordable } from "./garbage.js";
 
@@ -46,7 +46,7 @@ export class Failures {
   #hasBlocked = false;
   #isClosed = false;
 
-  constructor(private readonly engine: Pick<Engine, "commands" | "flushSoon">) {}
+  constructor(private readonly engine: Pick<Driver, "commands" | "flushSoon">) {}
 
   get areAllSeen(): boolean {
     return !this.#unseen.size;

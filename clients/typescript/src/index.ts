@@ -25,7 +25,8 @@ export { Lease, type LeaseFollowOptions } from "./lease.js";
 export type { Bytes, Headers } from "./limits.js";
 export { nodeStatus, salvage, vouch } from "./node.js";
 export { Loan, Pool, type RunOptions } from "./pool.js";
-export type { AppendOptions, Appended, FollowOptions, Followed, Outgoing, Producer } from "./streams.js";
+export type { Appended } from "./appended.js";
+export type { AppendOptions, FollowOptions, Followed, Outgoing, Producer } from "./streams.js";
 export type { TlsOptions } from "./tls.js";
 export { ANY_GENERATION, Finished, Message, Position } from "./values.js";
 export type {

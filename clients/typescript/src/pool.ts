@@ -4,14 +4,24 @@ import { inspect } from "node:util";
 
 import { onAbort } from "./aborts.js";
 import type { CallOptions } from "./calls.js";
-import type { Client } from "./client.js";
 import { RunnelError, ignore } from "./errors.js";
 import { Hold, type WaitOptions } from "./hold.js";
+import type { Lease } from "./lease.js";
 import { CALL_OPTIONS, DEFAULT, attemptWith, checkOptions, loanDeadline, position } from "./limits.js";
 import type { Member } from "./member.js";
 import { isTransient } from "./transient.js";
-import { textFrom } from "./values.js";
+import { type ChannelInfo, textFrom } from "./values.js";
+import type * as wire from "./wire/runnel.js";
 import type { Code } from "./wire/runnel.js";
+
+/** What a pool asks of the client that has joined it, in order to count a failed attempt. */
+interface PoolClient {
+  inspect(channel: string, options: { topic: string }): Promise<ChannelInfo>;
+  lease(
+    channel: string,
+    options: { span: number; topic: string; group: string; condition: Partial<wire.LeaseCondition> },
+  ): Promise<Lease>;
+}
 
 /** If a worker dies while it counts an attempt through a lease, the channel waits this long. */
 const LEASE_MS = 5_000;
@@ -61,7 +71,7 @@ export class Loan extends Hold {
    * would count nothing for a message that is failed and lent again without a pause. Any other holder keeps
    * the channel, and so does a worker that has committed the message. The lease is then refused.
    */
-  async countAttempt(client: Client, reason: string): Promise<unknown> {
+  async countAttempt(client: PoolClient, reason: string): Promise<unknown> {
     const committed = this.holding.givenUpAfter;
     if (!committed) return this.fail({ reason });
     const { channel, topic } = this;
@@ -109,11 +119,11 @@ function report(error: unknown, loan: Loan): void {
 
 /** A membership of a pool. Iterate over it for loans, or `run` a handler. `await using` closes it. */
 export class Pool implements AsyncIterable<Loan>, AsyncDisposable {
-  readonly #client: Client;
+  readonly #client: PoolClient;
   readonly #member: Member;
 
   /** @internal */
-  constructor(client: Client, member: Member) {
+  constructor(client: PoolClient, member: Member) {
     this.#client = client;
     this.#member = member;
   }

@@ -1,4 +1,4 @@
-/** Appends and follows: what they are on the wire, and what they answer with. */
+/** Appends and follows: what they are on the wire, and what a follow answers with. */
 
 import { Call, type CallOptions } from "./calls.js";
 import type { Engine } from "./engine.js";
@@ -83,19 +83,6 @@ export interface AppendOptions extends CallOptions {
   expectedUnread?: Position | undefined;
   /** That of the answer which gave those positions, as for `read`. */
   generation?: number | undefined;
-}
-
-/** The answer to an append. If a condition was not met, it comes inside a `ConditionFailed`. */
-export interface Appended {
-  /** Only `ADDED` and `CREATED` change the channel. docs/reference/protocol.md has the rules. */
-  readonly verdict: wire.Appended_Verdict;
-  /** The channel's last position after the call, and whether it is closed then. */
-  readonly end: Position;
-  readonly closed: boolean;
-  /** The producer's epoch with `STALE_EPOCH`, the seq that is due with `GAP`, and otherwise its highest. */
-  readonly producer: number;
-  /** Store it with `end` if you store that. */
-  readonly generation: number;
 }
 
 /** The timeout counts from the end of the wait. */
@@ -183,18 +170,6 @@ export function generationFor(
     .filter((given) => typeof given === "object")
     .map((given) => pageGenerations.get("position" in given ? given.position : given) ?? 0);
   return brought.length && Math.min(...brought) ? BigInt(Math.min(...brought)) : undefined;
-}
-
-export function appendedFrom({
-  verdict,
-  closed,
-  producer,
-  generation,
-  ...appended
-}: wire.Appended): Appended {
-  const end = positionFrom(appended.end);
-  noteGeneration(generation, [end]);
-  return { verdict, end, closed, producer: Number(producer), generation: Number(generation) };
 }
 
 /** Throws if it is refused on the spot. */

@@ -1,13 +1,14 @@
 """The asyncio client of Runnel. Start with `Client`."""
 
 from ._admin import Admin
+from ._appended import Appended, Verdict
 from ._client import Client
 from ._errors import ConditionFailed, EndOfChannel, Error, HoldLost, Refused, Unknown
 from ._hold import Attaching, Hold
 from ._lease import Lease
 from ._node import node_status, salvage, vouch
 from ._pool import Loan, Pool
-from ._streams import Appended, Followed, Producer, Verdict
+from ._streams import Followed, Producer
 from ._values import (
     ANY_GENERATION,
     ChannelInfo,

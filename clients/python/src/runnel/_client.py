@@ -14,6 +14,7 @@ from . import _limits as limits
 from . import _records as records
 from . import _streams as streams
 from ._admin import Admin
+from ._appended import Appended, appended_from
 from ._bearer import TokenOption, source_of
 from ._calls import Call, as_channel, as_cluster, as_done, as_listing, as_page, as_paused
 from ._connection import Dialer, check_cluster_id, new_client_id, split_address
@@ -28,7 +29,7 @@ from ._member import Member
 from ._paging import paged
 from ._pool import Pool, loan_deadline
 from ._refusals import refuses_through_future
-from ._streams import Appended, Followed, Mode, Outgoing, Producer
+from ._streams import Followed, Mode, Outgoing, Producer
 from ._tail import Tail
 from ._threads import callable_from_any_thread
 from ._tls import Tls, TlsOption
@@ -253,7 +254,7 @@ class Client:
                 wire.append.expected_generation = generation
         except Refused as error:
             return self._refuse_send(channel, topic, error)
-        return self._engine.ask(Call(wire, lambda answer: streams.appended_from(answer.appended)), timeout)
+        return self._engine.ask(Call(wire, lambda answer: appended_from(answer.appended)), timeout)
 
     @refuses_through_future
     def close_channel(

@@ -11,8 +11,9 @@ import re
 import socket
 import ssl
 import time
+from collections import deque
 from dataclasses import dataclass, field
-from typing import TYPE_CHECKING, cast
+from typing import Protocol, cast
 
 from . import _records as records
 from ._addresses import race
@@ -20,9 +21,6 @@ from ._errors import Refused
 from ._spawning import DaemonThread, reporting_to_loop, unpatched
 from ._tls import Tls, explain
 from .wire.codes import Code
-
-if TYPE_CHECKING:
-    from ._driver import Driver
 
 # The most that one read takes. Left to itself, asyncio has the system map and unmap 256 KiB for each.
 READ_BYTES = 64 << 10
@@ -98,8 +96,18 @@ class Dialer:
         return addresses
 
 
+class Owner(Protocol):
+    """What a connection asks of the driver that has opened it."""
+
+    loop: asyncio.AbstractEventLoop
+    notices: deque[bytes]
+
+    def exchange(self, command: bytes = b"") -> None: ...
+    def on_flush_wanted(self) -> None: ...
+
+
 class Connection(asyncio.BufferedProtocol):
-    def __init__(self, driver: Driver, id: int, dialer: Dialer, address: str) -> None:
+    def __init__(self, driver: Owner, id: int, dialer: Dialer, address: str) -> None:
         self._driver, self._id = driver, id
         self._is_closed = False
         self._transport: asyncio.Transport | None = None

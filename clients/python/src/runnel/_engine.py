@@ -8,9 +8,10 @@ from collections.abc import Callable
 from dataclasses import dataclass, field
 from os import getpid
 from time import monotonic
-from typing import TYPE_CHECKING, Any, TypeVar
+from typing import Any, TypeVar
 
 from . import _records as records
+from ._appended import appended_from
 from ._bearer import Bearer, Provider
 from ._calls import Call
 from ._connection import Dialer
@@ -18,17 +19,12 @@ from ._driver import Driver
 from ._errors import ConditionFailed, Error, Refused, Unknown, refusal
 from ._failures import Failures, SendFuture
 from ._limits import seconds
-from ._streams import appended_from
+from ._listeners import HoldListener, MemberListener, TailListener
 from ._turn_events import TurnEvents
 from ._values import Location, Message, Position, Stats, channel_from, held_from, in_generation
 from .history import History
 from .wire import runnel_pb2 as pb
 from .wire.codes import Code
-
-if TYPE_CHECKING:
-    from ._holding import Holding
-    from ._member import Member
-    from ._tail import Tailing
 
 T = TypeVar("T")
 # A named tuple's own constructor takes twice as long.
@@ -55,7 +51,7 @@ class CommitFuture(asyncio.Future[None]):
     """The future of a commit that may wait to be merged. Whoever waits for a future adds a callback to it."""
 
     __slots__ = ("holding",)
-    holding: Holding
+    holding: HoldListener
 
     def add_done_callback(self, callback: Callable[[Any], object], /, **context: Any) -> None:
         if not self.done():
@@ -76,10 +72,10 @@ class Engine(TurnEvents, Driver):
         self.settings = settings
         self.is_unbatched = settings.history is not None
         # The holds and members that the core may still have news of.
-        self.holds: dict[int, Holding] = {}
-        self.members: dict[int, Member] = {}
+        self.holds: dict[int, HoldListener] = {}
+        self.members: dict[int, MemberListener] = {}
         self.writers: dict[int, Progress] = {}
-        self.tails: dict[int, Tailing] = {}
+        self.tails: dict[int, TailListener] = {}
         # The messages of the answer that is being handled.
         self.items: list[Message] = []
         self.last_call = self.last_member = 0
@@ -235,7 +231,7 @@ class Engine(TurnEvents, Driver):
 
     def on_attached(self, call: int, hold: int, held: bytes) -> None:
         future, convert = self._calls[call]
-        holding: Holding = convert(hold, held_from(pb.Held.FromString(held)))
+        holding: HoldListener = convert(hold, held_from(pb.Held.FromString(held)))
         if future.cancelled():
             self.loop.call_soon(holding.release)
         self._succeed(call, holding)

@@ -2,13 +2,9 @@
 
 from __future__ import annotations
 
-from typing import TYPE_CHECKING
-
+from ._appended import Appended
 from .wire import runnel_pb2 as pb
 from .wire.codes import Code
-
-if TYPE_CHECKING:
-    from ._streams import Appended
 
 # The causes that are found outside the core, whose errors bring their own words.
 _EXPLANATIONS = {

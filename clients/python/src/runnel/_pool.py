@@ -7,23 +7,22 @@ import contextlib
 import logging
 import sys
 from collections.abc import Awaitable, Callable
-from typing import TYPE_CHECKING
+from typing import Protocol
 
 from ._calls import as_done
+from ._engine import Engine
 from ._errors import Error, Refused, Unknown
 from ._hold import Hold
 from ._holding import Holding
+from ._lease import Lease
 from ._limits import DEFAULT, MAX_UINT32, Duration, millis, put_position
 from ._member import Member
 from ._refusals import refuses_through_future
 from ._threads import callable_from_any_thread
 from ._transient import is_transient
-from ._values import Finished, Held, Message
+from ._values import ChannelInfo, Finished, Held, Message
 from .wire import runnel_pb2 as pb
 from .wire.codes import Code
-
-if TYPE_CHECKING:
-    from ._client import Client
 
 log = logging.getLogger("runnel")
 
@@ -33,6 +32,17 @@ RELEASE_DELAY = 0.5
 LEASE_SECONDS = 5.0
 # A channel waits this long if the cluster has failed its handler.
 OUTAGE_PAUSE = 1.0
+
+
+class PoolClient(Protocol):
+    """What a pool asks of the client that has joined it, in order to count a failed attempt."""
+
+    _engine: Engine
+
+    def inspect(self, channel: str, *, topic: str) -> Awaitable[ChannelInfo]: ...
+    def lease(
+        self, channel: str, span: Duration, *, topic: str, group: str, _condition: pb.LeaseCondition
+    ) -> Awaitable[Lease]: ...
 
 
 def loan_deadline(deadline: Duration) -> int:
@@ -97,7 +107,7 @@ class Loan(Hold):
 class Pool:
     """A membership of a pool. Iterate over it for loans, or `run` a handler. `async with` closes it."""
 
-    def __init__(self, client: Client, member: Member) -> None:
+    def __init__(self, client: PoolClient, member: Member) -> None:
         self._client, self._member = client, member
         self._engine = member.engine
 
@@ -165,7 +175,7 @@ class Pool:
 
 
 async def _handle(
-    client: Client, handler: Callable[[Loan], Awaitable[object]], loan: Loan, stopping: asyncio.Event
+    client: PoolClient, handler: Callable[[Loan], Awaitable[object]], loan: Loan, stopping: asyncio.Event
 ) -> None:
     try:
         await handler(loan)
@@ -195,7 +205,7 @@ async def _handle(
             await _fail(client, loan, reason)
 
 
-def _is_outage(client: Client, error: BaseException) -> bool:
+def _is_outage(client: PoolClient, error: BaseException) -> bool:
     """Whether the client's cluster is to blame. A quota or a pace may be the job's own doing."""
     return any(
         isinstance(it, (Refused, Unknown))
@@ -206,7 +216,7 @@ def _is_outage(client: Client, error: BaseException) -> bool:
     )
 
 
-async def _fail(client: Client, loan: Loan, reason: str) -> None:
+async def _fail(client: PoolClient, loan: Loan, reason: str) -> None:
     """Counts an attempt. If the handler has let go of its loan, that takes a lease.
 
     The lease displaces a worker that has been lent the same message since. Waiting for the channel to be free

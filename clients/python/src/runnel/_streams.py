@@ -1,18 +1,18 @@
-"""Appends and follows: what they are on the wire, and what they answer with."""
+"""Appends and follows: what they are on the wire, and what a follow answers with."""
 
 from __future__ import annotations
 
 import asyncio
-import enum
 import functools
 import re
 from collections.abc import Iterable, Mapping, Set
 from dataclasses import dataclass
 from datetime import datetime
-from typing import TYPE_CHECKING, Literal, NamedTuple
+from typing import Literal, NamedTuple
 
 from . import _limits as limits
 from ._calls import Call
+from ._engine import Engine
 from ._errors import Refused
 from ._limits import Duration, Headers
 from ._values import (
@@ -31,9 +31,6 @@ from ._values import (
 from .wire import runnel_pb2 as pb
 from .wire.codes import Code
 
-if TYPE_CHECKING:
-    from ._engine import Engine
-
 # A body, or a body and its headers.
 Outgoing = bytes | str | tuple[bytes | str, Headers]
 Mode = Literal["any", "existing", "new"]
@@ -48,42 +45,6 @@ class Producer(NamedTuple):
     id: bytes | str
     epoch: int
     seq: int
-
-
-class Verdict(enum.Enum):
-    """What became of an append. Only the first two change the channel. See docs/reference/protocol.md."""
-
-    ADDED = pb.Appended.ADDED
-    CREATED = pb.Appended.CREATED
-    EXISTS = pb.Appended.EXISTS
-    REPEATED = pb.Appended.REPEATED
-    OTHER_FORM = pb.Appended.OTHER_FORM
-    IS_CLOSED = pb.Appended.IS_CLOSED
-    OUT_OF_ORDER = pb.Appended.OUT_OF_ORDER
-    STALE_EPOCH = pb.Appended.STALE_EPOCH
-    EPOCH_BEGUN_LATE = pb.Appended.EPOCH_BEGUN_LATE
-    GAP = pb.Appended.GAP
-    WRONG_POSITION = pb.Appended.WRONG_POSITION
-    # One that is newer than this library.
-    UNRECOGNIZED = -1
-
-    @classmethod
-    def _missing_(cls, value: object) -> Verdict:
-        return cls.UNRECOGNIZED
-
-
-@dataclass(frozen=True, slots=True)
-class Appended:
-    """The answer to an append. If a condition was not met, it comes inside a `ConditionFailed`."""
-
-    verdict: Verdict
-    # The channel's last position after the call, and whether it is closed then.
-    end: Position
-    closed: bool
-    # The producer's epoch with STALE_EPOCH, the seq that is due with GAP, and otherwise its highest.
-    producer: int
-    # Store it with `end` if you store that.
-    generation: int = 0
 
 
 @dataclass(frozen=True, slots=True)
@@ -112,11 +73,6 @@ class Followed:
     def is_finished(self) -> bool:
         """Whether the channel is closed, and this reaches its end."""
         return self.form.closed and self.next_after == self.end
-
-
-def appended_from(wire: pb.Appended) -> Appended:
-    end = in_generation(position_from(wire.end), wire.generation)
-    return Appended(Verdict(wire.verdict), end, wire.closed, wire.producer, wire.generation)
 
 
 def _followed(items: list[Message], answer: pb.Answer) -> Followed:

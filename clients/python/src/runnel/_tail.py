@@ -5,16 +5,13 @@ from __future__ import annotations
 import asyncio
 from collections import deque
 from collections.abc import AsyncIterator, Callable
-from typing import TYPE_CHECKING
 
 from . import _records as records
+from ._engine import Engine
 from ._errors import Refused
 from ._threads import callable_from_any_thread, is_on
 from ._values import Message
 from .wire import runnel_pb2 as pb
-
-if TYPE_CHECKING:
-    from ._engine import Engine
 
 
 @callable_from_any_thread

@@ -10,16 +10,13 @@ import time
 from collections.abc import AsyncIterator, Awaitable, Callable
 from dataclasses import dataclass, field
 from datetime import datetime, timedelta
-from typing import TYPE_CHECKING, Any
+from typing import Any
 
 from .. import _limits as limits
 from .. import _records as records
 from . import _tracing as tracing
 from ._link import Link, encode
 from ._states import Part, TurnState, decode, with_parts
-
-if TYPE_CHECKING:
-    from ..adapters._runs import Run
 
 log = logging.getLogger("runnel")
 
@@ -101,7 +98,7 @@ class Turn:
         default_factory=dict, init=False, repr=False
     )
     # The runs of agents that adapters have begun, by their names.
-    _runs: dict[str, Run] = field(default_factory=dict, init=False, repr=False)
+    _runs: dict[str, Any] = field(default_factory=dict, init=False, repr=False)
     # The waits that it has begun, each with the ends of the steps that it is inside of.
     _waits: dict[str, tuple[asyncio.Event, ...]] = field(default_factory=dict, init=False, repr=False)
 
