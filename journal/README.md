@@ -408,3 +408,4 @@ When you add an entry, add one line for it to the list where it belongs.
 - [4295](4295-rows-zones-and-the-limits-of-the-machines.md) The balance: what rows, packing, relief and users' paths gave, what limits the machines, and what is open.
 - [4400](4400-the-changelog-up-to-34fe1255.md) The steps for upgrading from builds before `34fe1255`, moved out of the changelog.
 - [4380](4380-a-recount-hid-the-channels.md) A restore begins a recount, during which status now tells the last count of channels and bytes.
+- [4410](4410-generated-references.md) The references of commands, errors and metrics are generated, and the internals link to the modules for formats and thresholds.
