@@ -409,3 +409,4 @@ When you add an entry, add one line for it to the list where it belongs.
 - [4400](4400-the-changelog-up-to-34fe1255.md) The steps for upgrading from builds before `34fe1255`, moved out of the changelog.
 - [4380](4380-a-recount-hid-the-channels.md) A restore begins a recount, during which status now tells the last count of channels and bytes.
 - [4410](4410-generated-references.md) The references of commands, errors and metrics are generated, and the internals link to the modules for formats and thresholds.
+- [4401](4401-one-method-for-sizing.md) Sizing takes a core for each node and the costs of a busy cluster. A turn costs the nodes 0.8 ms, and a chunk 50 µs.
