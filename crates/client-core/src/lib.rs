@@ -42,6 +42,7 @@ mod outcome;
 mod pipelines;
 mod pool;
 mod reach;
+mod rounds;
 mod salt;
 mod session;
 mod sessions;

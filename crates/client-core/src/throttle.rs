@@ -8,12 +8,13 @@
 //! 4. If the application keeps sending faster than that, no queue can help. [`Pressure`] finds this out, and new sends
 //!    to the channels that are behind are then refused at once. So are the sends that have waited for 1.5 s.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use runnel_proto::{Code, Error};
 
 use crate::agenda::CallId;
+use crate::rounds::Rounds;
 use crate::time::Instant;
 
 /// The pause after a refusal. It doubles, up to the longest, for as long as the shard stores nothing.
@@ -37,11 +38,10 @@ const MAX_WAIT: Duration = Duration::from_millis(1_500);
 /// The sends of one session that wait for their turn, and how many may be in flight meanwhile.
 #[derive(Debug)]
 pub struct Throttle<T> {
-    waiting: BTreeMap<CallId, Waiting<T>>,
-    /// The waiting sends by their rounds. Apart from round 0, a round has at most one send of each channel.
-    turns: BTreeSet<(u64, CallId)>,
-    /// The round that is being released.
-    round: u64,
+    /// The sends that have had their turn already, and go first.
+    again: BTreeMap<CallId, Waiting<T>>,
+    /// The others. A round has at most one send of each channel.
+    new: Rounds<Waiting<T>>,
     /// How many sends may be in flight while others wait, or until `slowed_until`. It is never 0, since only an answer widens it.
     window: usize,
     slowed_until: Option<Instant>,
@@ -55,7 +55,6 @@ pub struct Throttle<T> {
 #[derive(Debug)]
 struct Waiting<T> {
     send: T,
-    round: u64,
     /// Since when its channel has had sends waiting without a break.
     behind_since: Instant,
 }
@@ -63,9 +62,8 @@ struct Waiting<T> {
 impl<T> Default for Throttle<T> {
     fn default() -> Self {
         Throttle {
-            waiting: BTreeMap::new(),
-            turns: BTreeSet::new(),
-            round: 0,
+            again: BTreeMap::new(),
+            new: Rounds::default(),
             window: 1,
             slowed_until: None,
             paused_until: None,
@@ -79,10 +77,8 @@ impl<T> Throttle<T> {
     /// The same throttle for a shard that has been split from this one's, so far without sends.
     #[must_use]
     pub fn fork(&self) -> Throttle<T> {
-        let Throttle { waiting: _, turns: _, round, window, slowed_until, paused_until, pauses, ref cause } =
-            *self;
-        let (waiting, turns, cause) = (BTreeMap::new(), BTreeSet::new(), cause.clone());
-        Throttle { waiting, turns, round, window, slowed_until, paused_until, pauses, cause }
+        let Throttle { again: _, new: _, window, slowed_until, paused_until, pauses, ref cause } = *self;
+        Throttle { window, slowed_until, paused_until, pauses, cause: cause.clone(), ..Throttle::default() }
     }
 
     /// The end of the pause that is under way.
@@ -92,12 +88,12 @@ impl<T> Throttle<T> {
 
     /// Whether any send is waiting.
     pub fn is_active(&self) -> bool {
-        !self.waiting.is_empty()
+        self.count() > 0
     }
 
     /// How many sends are waiting.
     pub fn count(&self) -> usize {
-        self.waiting.len()
+        self.again.len() + self.new.len()
     }
 
     /// Whether the node has just said `slow_down`.
@@ -114,59 +110,62 @@ impl<T> Throttle<T> {
 
     /// Some of the waiting sends, in the order in which the application made them.
     pub fn ids_where(&self, wanted: impl Fn(&T) -> bool) -> Vec<CallId> {
-        self.waiting.iter().filter(|(_, it)| wanted(&it.send)).map(|(&id, _)| id).collect()
+        self.ids_below(CallId(u64::MAX), wanted)
     }
 
-    /// The waiting sends whose ids are below `limit`, lowest first.
-    pub fn older_than(&self, limit: CallId) -> impl Iterator<Item = (CallId, &T)> {
-        self.waiting.range(..limit).map(|(&id, it)| (id, &it.send))
+    /// The same among the sends whose ids are below `limit`.
+    pub fn ids_below(&self, limit: CallId, wanted: impl Fn(&T) -> bool) -> Vec<CallId> {
+        let new = self.new.iter().take_while(|&(id, _)| id < limit);
+        let all = self.again.range(..limit).map(|(&id, it)| (id, it)).chain(new);
+        let mut ids = Vec::from_iter(all.filter(|(_, it)| wanted(&it.send)).map(|(id, _)| id));
+        ids.sort();
+        ids
     }
 
     /// Has a new send wait. `previous` is the send before it in its channel. Ids must rise.
     pub fn insert(&mut self, now: Instant, id: CallId, previous: Option<CallId>, send: T) {
-        let previous = previous.and_then(|id| self.waiting.get(&id));
-        let round = previous.map_or(0, |it| it.round).max(self.round) + 1;
-        self.add(id, Waiting { send, round, behind_since: previous.map_or(now, |it| it.behind_since) });
+        let previous = previous.and_then(|id| self.find(id));
+        let (behind_since, round) = previous.map_or((now, 0), |(it, round)| (it.behind_since, round));
+        self.new.push(id, round, Waiting { send, behind_since });
     }
 
     /// Has a send wait that has had its turn already. Such sends go first, in the order of their ids.
     pub fn insert_again(&mut self, now: Instant, id: CallId, send: T) {
-        self.add(id, Waiting { send, round: 0, behind_since: now });
+        self.again.insert(id, Waiting { send, behind_since: now });
     }
 
-    fn add(&mut self, id: CallId, waiting: Waiting<T>) {
-        self.turns.insert((waiting.round, id));
-        self.waiting.insert(id, waiting);
+    /// A waiting send and its round, which is 0 if it has had its turn already.
+    fn find(&self, id: CallId) -> Option<(&Waiting<T>, u64)> {
+        self.new.get(id).or_else(|| Some((self.again.get(&id)?, 0)))
     }
 
     /// A send, if it is waiting.
     pub fn get(&self, id: CallId) -> Option<&T> {
-        self.waiting.get(&id).map(|waiting| &waiting.send)
+        self.find(id).map(|(waiting, _)| &waiting.send)
     }
 
     /// If a send is waiting: for how long its channel has had sends waiting without a break. Otherwise zero.
     pub fn time_behind(&self, now: Instant, id: CallId) -> Duration {
-        self.waiting.get(&id).map_or(Duration::ZERO, |it| now.saturating_duration_since(it.behind_since))
+        self.find(id).map_or(Duration::ZERO, |(it, _)| now.saturating_duration_since(it.behind_since))
     }
 
     /// Takes out a send, whether or not it is its turn.
     pub fn remove(&mut self, id: CallId) -> Option<T> {
-        let waiting = self.waiting.remove(&id)?;
-        self.turns.remove(&(waiting.round, id));
-        Some(waiting.send)
+        self.new.remove(id).or_else(|| self.again.remove(&id)).map(|waiting| waiting.send)
     }
 
     /// The waiting send with the lowest id.
     pub fn oldest(&self) -> Option<CallId> {
-        self.waiting.first_key_value().map(|(id, _)| *id)
+        self.again.keys().next().copied().into_iter().chain(self.new.iter().next().map(|(id, _)| id)).min()
     }
 
     /// The send that may go now, with so many in flight. The caller must [remove](Self::remove) it.
     #[inline]
     pub fn next_to_release(&mut self, now: Instant, in_flight: usize) -> Option<CallId> {
-        let &(round, id) = self.turns.first().filter(|_| in_flight < self.window && !self.is_paused(now))?;
-        self.round = self.round.max(round);
-        Some(id)
+        if in_flight >= self.window || !self.is_active() || self.is_paused(now) {
+            return None;
+        }
+        self.again.keys().next().copied().or_else(|| self.new.next())
     }
 
     fn is_paused(&self, now: Instant) -> bool {
@@ -282,6 +281,8 @@ impl<Node: Ord, Mark: Copy> Pressure<Node, Mark> {
 
 #[cfg(test)]
 mod tests {
+    use std::collections::BTreeSet;
+
     use super::*;
 
     /// The nodes, of 40, for whose waiting channels sends are ever refused, while the unanswered calls grow for 30 s.

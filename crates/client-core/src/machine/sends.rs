@@ -139,8 +139,7 @@ impl Machine {
 
     /// Refuses a shard's waiting sends that were made before `limit`. A writer bounds its own, and so may wait.
     fn refuse_overdue(&mut self, shard: ShardId, limit: CallId) {
-        let old = self.session(shard).throttle.older_than(limit);
-        for id in Vec::from_iter(old.filter(|(_, call)| call.writer.is_none()).map(|(id, _)| id)) {
+        for id in self.session(shard).throttle.ids_below(limit, |call| call.writer.is_none()) {
             // A refusal takes the channel's later sends with it.
             if self.session(shard).throttle.get(id).is_some() {
                 self.expire_throttled(shard, id);
