@@ -42,7 +42,7 @@ pub enum Want {
 pub(super) struct Archive {
     pub ids: Hashes,
     /// Their messages came before this record.
-    before: u64,
+    pub before: u64,
 }
 
 impl Want {

@@ -40,6 +40,11 @@ impl Hashes {
         all.flat_map(|it| &it.0).copied().collect()
     }
 
+    /// Removes these from a set of hashes.
+    pub fn remove_from(&self, set: &mut BTreeSet<[u8; 8]>) {
+        self.0.iter().for_each(|hash| _ = set.remove(hash));
+    }
+
     pub fn contains(&self, text: &str) -> bool {
         self.0.contains(&Hashes::of(text))
     }
@@ -50,6 +55,11 @@ impl Hashes {
 
     pub(super) fn push(&mut self, text: &str) {
         self.0.push(Hashes::of(text));
+    }
+
+    pub(super) fn remove(&mut self, text: &str) {
+        let hash = Hashes::of(text);
+        self.0.retain(|&it| it != hash);
     }
 
     /// Adds those that it lacks.
@@ -84,7 +94,7 @@ pub struct Summary {
     /// How many turns there have been, and the size of their messages and finished answers. Both include trimmed turns.
     pub count: u64,
     pub size: u64,
-    /// How many of those turns have been dropped as duplicates.
+    /// How many turns have been dropped as duplicates, or as half imported.
     pub duplicates: u64,
     pub last_id: Option<String>,
     /// The time of the latest message. It is 0 in the checkpoints of a6452b6b.

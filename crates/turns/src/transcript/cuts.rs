@@ -11,7 +11,7 @@ use std::collections::VecDeque;
 
 use runnel_proto::wire::Message;
 
-use super::{IMPORT_EPOCH, Transcript};
+use super::{IMPORT_EPOCH, Transcript, Turn};
 
 #[derive(Clone, Copy)]
 pub struct Cut {
@@ -87,8 +87,9 @@ impl Cuts {
         // What follows the last of those turns goes too, since it may be an earlier title.
         let is_cut =
             is_old && through >= self.earliest && (ends_turn || (self.passed > 0 && unfinished.is_none()));
-        // A turn that was stopped in the queue has had no `start`.
-        if is_cut && transcript.turns.values().all(|turn| turn.ended_at.is_none() && turn.halt.is_none()) {
+        // A turn that was stopped in the queue has had no `start`, and none repeats the mark of an import.
+        let can_carry = |turn: &Turn| turn.ended_at.is_none() && turn.halt.is_none() && !turn.is_importing;
+        if is_cut && transcript.turns.values().all(|turn| can_carry(turn)) {
             self.pending.push_back(Cut { through, turns: self.passed });
         }
         while let Some(cut) = self.pending.pop_front_if(|cut| unfinished.is_none_or(|seq| cut.through < seq))

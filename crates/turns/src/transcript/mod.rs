@@ -208,6 +208,7 @@ impl Transcript {
                 Some(_) => self.restore_turn(message, &body),
                 None => self.apply_record(message, &Fields::of(&body), &mut changed),
             };
+            changed.retain(|&seq| !self.drop_if_half_imported(seq));
         }
         changed
     }
@@ -367,6 +368,21 @@ impl Transcript {
     /// Removes a turn whose id an archived one has, as if its message had been ignored. `previous` is the turn before it.
     fn drop_duplicate(&mut self, seq: u64, previous: Option<String>) -> Option<()> {
         (self.turns[&seq].attempt == 0).then_some(())?;
+        self.drop_turn(seq, previous).map(drop)
+    }
+
+    /// Removes a turn that has ended before its import did, and forgets its id, so that a repeat stores it whole.
+    fn drop_if_half_imported(&mut self, seq: u64) -> bool {
+        let Some(turn) = self.turns.get(&seq) else { return true };
+        let is_half = turn.is_importing && turn.ended_at.is_some();
+        if is_half && let Some(turn) = self.drop_turn(seq, turn.parent.clone()) {
+            self.summary.ids.remove(&turn.id);
+            self.summary.count = self.summary.count.saturating_sub(1);
+        }
+        is_half
+    }
+
+    fn drop_turn(&mut self, seq: u64, previous: Option<String>) -> Option<Arc<Turn>> {
         let turn = self.turns.remove(&seq)?;
         self.unfinished.remove(&seq);
         self.unfinished_ids.remove(&turn.id);
@@ -380,7 +396,7 @@ impl Transcript {
             Some(_) => {}
             None => summary.last_id = previous,
         }
-        Some(())
+        Some(turn)
     }
 
     /// Whether readers would ignore a message with this id. Senders also look in the archives.
@@ -393,8 +409,11 @@ impl Transcript {
         (self.turns[&seq].attempt > 0 || self.turns[&seq].halt.is_none()).then_some(())?;
         self.summary.epoch = record.get("epoch")?;
         self.output = Some(self.summary.epoch);
+        let is_of_import = self.summary.epoch == IMPORT_EPOCH;
         let turn = self.record_answer(seq, record);
         (turn.status, turn.resumed, turn.until) = (Status::Running, None, None);
+        // Otherwise a sender could have a turn answered that then vanishes, and is never billed.
+        turn.is_importing &= is_of_import;
         if let Some(content) = record.get::<Json>("content").filter(|_| turn.attempt == 0) {
             if turn.content == Json::null() {
                 turn.content = content.clone();
@@ -438,7 +457,7 @@ impl Transcript {
 
     fn take_origin(&mut self, seq: u64, Origin { attempt, created_at, started_at, ended_at }: Origin) {
         let turn = self.turn_mut(seq);
-        (turn.attempt, turn.is_imported) = (attempt, true);
+        (turn.attempt, turn.is_imported, turn.is_importing) = (attempt, true, false);
         (turn.created_at, turn.started_at, turn.ended_at) = (created_at, started_at, Some(ended_at));
         if self.turns.keys().next_back() == Some(&seq) {
             self.summary.last_time = created_at;

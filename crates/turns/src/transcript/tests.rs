@@ -88,6 +88,30 @@ fn the_pieces_of_a_worker_that_died_are_dropped() {
 }
 
 #[test]
+fn a_half_imported_turn_that_is_ended_otherwise_is_as_if_never_stored() {
+    let half = json!({"type": "message", "id": "half", "importing": true});
+    let sent = |interrupt: bool| json!({"type": "message", "id": "sent", "interrupt": interrupt});
+    let end = |id: &str, status: &str| json!({"type": "end", "id": id, "status": status});
+    let start = |epoch: u64| json!({"type": "start", "id": "half", "epoch": epoch});
+    let mut whole = end("half", "completed");
+    whole["imported"] = json!({"attempt": 1, "created_at": 1, "ended_at": 2});
+    for ending in [
+        vec![sent(false), end("half", "failed")],
+        vec![sent(true)],
+        vec![json!({"type": "stop", "id": null}), sent(false)],
+        vec![json!({"type": "skip", "seq": 1}), sent(false)],
+        vec![start(IMPORT_EPOCH), sent(true), end("half", "interrupted")],
+    ] {
+        let repeat = [end("sent", "completed"), half.clone(), whole.clone()];
+        let transcript = replay([half.clone()].iter().chain(&ending).chain(&repeat));
+        let shown = transcript.turns.values().map(|it| (&*it.id, it.parent.as_deref(), it.status));
+        let expected = [("sent", None, Status::Completed), ("half", Some("sent"), Status::Completed)];
+        assert_eq!(Vec::from_iter(shown), expected, "{ending:?}");
+    }
+    assert_eq!(replay([half, start(1), end("half", "completed")]).turns.len(), 1);
+}
+
+#[test]
 fn an_unchecked_message_interrupts_and_ends_at_once_until_a_record_defers_that() {
     for defers in [false, true] {
         let mut transcript = replay([
@@ -162,7 +186,9 @@ fn a_copy_s_own_skip_keeps_its_turn_in_a_second_copy_or_that_is_refused() {
 fn next_record(transcript: &Transcript, kind: u8, number: u64) -> String {
     let (id, count) = (transcript.current().map(|turn| &turn.id), transcript.summary.count);
     let record = match kind {
-        0..6 => json!({"type": "message", "id": count.to_string(), "content": "?", "interrupt": number < 20}),
+        0..6 => {
+            json!({"type": "message", "id": count.to_string(), "content": "?", "interrupt": number < 20, "importing": number % 25 == 24})
+        }
         6 => json!({"type": "message", "id": count.saturating_sub(number).to_string(), "parent": null}),
         7..9 => json!({"type": "start", "id": id, "epoch": number}),
         19.. => json!({"type": "start", "id": id, "epoch": number, "content": "?"}),

@@ -139,6 +139,8 @@ pub struct Turn {
     pub ended_at: Option<u64>,
     /// Whether it has run elsewhere, so that the feed says nothing of it.
     pub is_imported: bool,
+    /// Whether an import has stored its message, and not yet its `end`. If anything else ends it, it is removed.
+    pub is_importing: bool,
 }
 
 /// What a turn has of its message besides the user's words. The fields are those of [`Turn`].
@@ -175,6 +177,7 @@ impl Turn {
             content,
             is_checked,
             interrupts,
+            is_importing: record.is_true("importing"),
             headers: headers.collect(),
             ..Turn::without_content(envelope)
         })
@@ -218,6 +221,7 @@ impl Turn {
             started_at: None,
             ended_at: None,
             is_imported: false,
+            is_importing: false,
         }
     }
 

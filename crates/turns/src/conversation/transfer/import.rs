@@ -232,7 +232,7 @@ impl Run {
             Hashes::set_of(archives.iter().map(|it| &it.ids).chain([&conversation.transcript.summary.ids]));
         let repeats = turns.iter().map(|&(_, turn)| (&*turn.id, turn));
         let repeats = BTreeMap::from_iter(repeats.filter(|(id, _)| known.contains(&Hashes::of(id))));
-        let differing = conversation.differing(repeats).await?;
+        let differing = conversation.differing(repeats, &archives).await?;
         let half = conversation.half_imported(&info).map(|turn| turn.id.clone());
         half.iter().for_each(|id| _ = known.remove(&Hashes::of(id)));
         let (mut missing, mut refusal) = (Vec::new(), None);

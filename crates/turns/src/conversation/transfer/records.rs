@@ -2,7 +2,7 @@
 //!
 //! Each append requires the conversation's last position, and commits itself. So no worker is lent an imported turn, and
 //! none reports it. A turn goes in one append if it fits. If a larger one is cut short, its records are written again,
-//! and readers ignore those that they have had.
+//! and readers ignore those that they have had. If a message or a stop has ended it before that, readers have dropped it.
 
 use runnel_client_core::Outcome;
 use runnel_proto::limits::{APPEND_OVERHEAD, message_bytes};
@@ -27,7 +27,7 @@ impl Finished {
     /// `previous` is the id of the conversation's last turn. An answer's pieces have at most `room` bytes.
     fn to_records(&self, previous: &Option<String>, room: usize) -> Vec<Send> {
         let of_type = |kind| Object::of_type(kind).with("id", &self.id);
-        let message = of_type("message").with_raw("content", &[self.content.get()]);
+        let message = of_type("message").with_raw("content", &[self.content.get()]).with("importing", true);
         let parent = self.parent.as_ref().filter(|it| *it != previous);
         let with_parent = message.clone().with_some("parent", parent);
         // The largest message that can be sent leaves no room for a parent, which a `start` can give too.

@@ -6,12 +6,15 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use runnel_client_core::Outcome;
+use runnel_proto::Position;
 use serde::de::{Deserialize, Deserializer, Error, Visitor};
 use serde_json::value::RawValue;
 
 use super::line::Finished;
+use crate::conversation::load::Archive;
+use crate::conversation::view::Cursor;
 use crate::conversation::{Conversation, Want};
-use crate::transcript::{Answer, Part, Turn};
+use crate::transcript::{ARCHIVED_IDS, Answer, Hashes, Part, Turn};
 
 /// A decoded string. It is bytes, since it may have half of a surrogate pair.
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
@@ -83,9 +86,16 @@ impl Conversation {
     pub(super) async fn differing<'a>(
         &self,
         mut unseen: BTreeMap<&'a str, &Finished>,
+        archives: &[Archive],
     ) -> Outcome<BTreeSet<&'a str>> {
         let (mut stored, mut differing) = (Conversation::new(&self.topic, &self.name), BTreeSet::new());
-        for want in [Want::Last(unseen.len() as u64), Want::All] {
+        let count = unseen.len() as u64;
+        // A long conversation's lines come in many batches, and each must read only its own stretch.
+        let wants = match self.end_of_stretch(unseen.keys().copied(), archives) {
+            Some(end) => [Want::Before(end, count + ARCHIVED_IDS as u64), Want::Before(end, u64::MAX)],
+            None => [Want::Last(count), Want::All],
+        };
+        for want in wants {
             if unseen.is_empty() {
                 break;
             }
@@ -101,5 +111,20 @@ impl Conversation {
             }
         }
         Ok(differing)
+    }
+
+    /// A place before which all these turns' messages lie, if archives have all their ids.
+    fn end_of_stretch<'a>(&self, ids: impl Iterator<Item = &'a str>, archives: &[Archive]) -> Option<Cursor> {
+        let mut left = BTreeSet::from_iter(ids.map(Hashes::of));
+        let mut end = 0;
+        for archive in archives {
+            archive.ids.remove_from(&mut left);
+            end = end.max(archive.before);
+            if left.is_empty() {
+                let position = Position::new(self.transcript.position.life, end);
+                return Some(Cursor { generation: self.generation, position });
+            }
+        }
+        None
     }
 }
