@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import asyncio
 import json
 import socket
 import subprocess
@@ -112,6 +113,23 @@ async def test_the_state_that_34fe1255_has_stored_goes_on(turns: Turns, server: 
 async def test_a_date_in_a_remote_graph_s_state_stays_a_date(turns: Turns, server: str) -> None:
     async with answering(turns, remote(f"{server}/dated")):
         assert [(await ask(turns, "hi"))["text"] for _ in range(2)] == ["date", "date"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no event tells it from any other agent")
+async def test_a_graph_that_shows_no_sign_of_being_one_keeps_its_state_or_is_refused(
+    turns: Turns, server: str
+) -> None:
+    async def agent(input: core.RunAgentInput) -> AsyncIterator[core.BaseEvent]:
+        async for event in events_of(f"{server}/private/quiet", input):
+            if not isinstance(event, core.StateSnapshotEvent):
+                yield event
+
+    async with answering(turns, lambda turn: ag_ui.run(agent, turn, name="shop")):
+        for item in ("book", "pen"):
+            await turns.send("c", item)
+        while not (turn := (await turns.read("c"))[-1])["ended_at"]:
+            await asyncio.sleep(0.05)
+    assert turn["status"] == "failed" or turn["text"] == "book pen"
 
 
 @pytest.mark.parametrize("place", ["node", "subgraph", "unsaved", "saved", "handoff"])

@@ -15,7 +15,7 @@ from langchain_core.messages import AIMessage
 from langgraph.func import task
 from langgraph.graph import START, MessagesState, StateGraph
 from langgraph.types import RetryPolicy, interrupt
-from test_langgraph_run import SECRET, Model, Shop, State, ask, chain, handler_of, reply
+from test_langgraph_run import SECRET, HttpError, Model, Shop, State, ask, chain, handler_of, reply
 
 from runnel.adapters import langgraph
 from runnel.turns import Fail, Turn, Turns
@@ -141,6 +141,32 @@ async def test_a_retry_waits_for_no_other_node_but_a_last_failure_does(turns: Tu
     graph = StateGraph(MessagesState).add_node(flaky, retry_policy=policy).add_node(pay)
     async with answering(turns, handler_of(graph.add_edge(START, "flaky").add_edge(START, "pay").compile())):
         assert (await ask(turns, "hello", "completed" if recovers else "failed"))["text"] == "paid"
+
+
+@pytest.mark.parametrize("status", [400, 429])
+async def test_a_failed_node_does_not_wait_for_ever_for_one_that_waits_for_it(
+    turns: Turns, status: int
+) -> None:
+    began, has_begun, model = [], asyncio.Event(), Model(prompts=[])
+
+    async def refuse(_: Any) -> None:
+        await has_begun.wait()
+        raise HttpError(status)
+
+    async def produce(_: Any) -> None:
+        await model.ainvoke("hello")
+
+    async def consume(_: Any) -> None:
+        began.append(None)
+        has_begun.set()
+        await asyncio.Event().wait()
+
+    model.hook = refuse
+    graph = StateGraph(MessagesState).add_node(produce).add_node(consume)
+    compiled = graph.add_edge(START, "produce").add_edge(START, "consume").compile()
+    async with answering(turns, handler_of(compiled, sibling_timeout=0.1)):
+        assert (await ask(turns, "hello", "failed"))["attempt"] == 1
+    assert len(began) == 1
 
 
 async def test_a_retried_task_gets_its_reply_again(turns: Turns) -> None:

@@ -3,7 +3,9 @@
 from __future__ import annotations
 
 import asyncio
+import functools
 import json
+import random
 import subprocess
 import time
 from collections.abc import AsyncIterator
@@ -17,6 +19,7 @@ from test_turns_feed_model import Node, command, node  # noqa: F401
 from turns_kit import Gate, Spawn, background, group_of, statuses
 
 import runnel
+from runnel import _records
 from runnel.turns import Busy, Fail, Turn, Turns
 
 DAY = 86_400_000
@@ -288,22 +291,49 @@ async def test_a_repeat_passes_trimmed_turns_and_those_that_ran_here(turns: Turn
     assert await shown(turns, "c") == before
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a worker takes it for a sent turn")
+@pytest.mark.parametrize("attempt", [0, 1])
+@pytest.mark.parametrize("when_busy", ["queue", "interrupt"])
 async def test_a_large_turn_that_was_cut_short_is_completed_after_a_message(
-    gate: Gate, turns: Turns, spawn: Spawn
+    attempt: int, when_busy: str, gate: Gate, client: runnel.Client, topic: str, turns: Turns, spawn: Spawn
 ) -> None:
     async def crash() -> None:
         gate.client.abort()
 
-    large = line("large", text="x" * 2_500_000)
+    await turns.subscribe("billing")
+    await turns.import_([line("old")])
+    large = line("large", text="x" * 2_500_000, attempt=attempt, status="stopped")
     gate.before(rb'"imported"', crash)
     with pytest.raises(runnel.Error):
         await gate.turns.import_([large])
     spawn(turns.serve(agent))
-    await ends(turns, "c", "?")
-    await turns.import_([large])
-    if (await turns.read("c"))[0]["text"] != large["text"]:
-        pytest.fail("its answer is lost")
+    own = await ends(turns, "c", "history", when_busy=when_busy)
+    assert [it[0] for it in json.loads((await turns.read("c"))[-1]["text"])] == ["old"]
+    assert (await turns.import_([line("old"), large]))["stored"] == 1
+    read = await turns.read("c")
+    assert [it["id"] for it in read] == ["old", own, "large"] and read[-1]["text"] == large["text"]
+    spawn(turns.consume("billing", store := Store(), linger=0))
+    await until(lambda: is_consumed(client, topic))
+    assert [it["id"] for it in store.all] == [own]
+
+
+async def test_a_repeat_reads_only_its_stretch_of_a_long_conversation(
+    turns: Turns, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    lines = [line(number, text=random.Random(number).randbytes(500).hex()) for number in range(8_000)]
+    await turns.import_(lines)
+    sizes: list[int] = []
+    received = _records.received
+
+    def count(connection: int, data: bytes) -> Any:
+        sizes.append(len(data))
+        return received(connection, data)
+
+    monkeypatch.setattr(_records, "received", count)
+    assert (await turns.import_(lines[3_000:3_500]))["repeated"] == 500
+    assert 0 < sum(sizes) < 4_000_000
+    for number in (0, 3_000, 7_400, 7_999):
+        with pytest.raises(runnel.Refused, match=f'a stored turn has the id "{number}"'):
+            await turns.import_([lines[5_000], line(number, content="other")])
 
 
 async def test_the_largest_message_comes_through_with_a_trimmed_parent(
@@ -417,6 +447,32 @@ async def test_a_follower_mirrors_what_conversations_have_whatever_the_events_sa
             assert await is_mirrored()
     await turns.delete("c")
     await until(is_mirrored)
+
+
+async def test_a_line_that_the_standby_keeps_refusing_holds_up_no_other_conversation(
+    client: runnel.Client, topic: str, turns: Turns, other: Turns, spawn: Spawn
+) -> None:
+    async def announce(name: str) -> None:
+        event = {"key": name, "type": "ended", "conversation": name, "padding": "x" * 100_000}
+        await client.send("0", json.dumps(event), topic=f"{topic}.feed")
+
+    async def has(name: str) -> bool:
+        return await shown(other, name) == await shown(turns, name)
+
+    names = [f"small{number}" for number in range(8)]
+    await turns.import_([line(1, "large", content="x" * 9_000), *(line(1, name) for name in names)])
+    await client.admin.set_topic(f"{topic}-other", max_message_bytes=3_000)
+    await turns.subscribe("standby")
+    for name in ["large", *names[:4], "large", *names[4:]]:
+        await announce(name)
+    spawn(turns.follow("standby", other.import_, linger=0))
+    for name in names:
+        await until(functools.partial(has, name))
+    assert not await has("large") and not await is_consumed(client, topic, "standby")
+    await client.admin.set_topic(f"{topic}-other", max_message_bytes=1 << 20)
+    await client.admin.describe()
+    await until(lambda: is_consumed(client, topic, "standby"))
+    assert await has("large")
 
 
 async def test_results_are_exported_only_to_a_token_that_may_read_them(node: Node, clean_loop: None) -> None:  # noqa: F811

@@ -4,7 +4,8 @@
 //! are they committed. No loan is ever failed: a host that gives up ends the call, and the events are lent again.
 //!
 //! A follower's arrays have the lines of an [export](crate::conversation::transfer::follow) instead, as strings. Its
-//! batch may take several pulls.
+//! batch may take several pulls. A standby may refuse one line for ever, and then its batch is never committed. So before
+//! each repeat, a follower gives the events that have come since, once. No commit relies on that.
 //!
 //! An empty array follows each commit, and each second without a batch. A host can stop there, and repeats nothing.
 
@@ -12,7 +13,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures_util::future::join_all;
+use futures_util::future::{OptionFuture, join_all};
 use futures_util::{FutureExt, StreamExt, stream};
 use runnel_client_core::{
     ANY_GENERATION, Channel, Failure, HoldOperation, Instant, Operation, Outcome, Pool,
@@ -27,7 +28,7 @@ use crate::io::{Event, Io, Loan, Member, race, refused};
 use crate::json::{Fields, encode};
 use crate::request::Control;
 use crate::topic::{Topic, check_label};
-use crate::watched::Watched;
+use crate::watched::{Watched, lock};
 
 /// Another member gets the channels of one that is frozen for this long. A slow sink keeps them.
 const DEADLINE: Duration = Duration::from_secs(30);
@@ -55,6 +56,7 @@ pub struct Consume {
 struct Consumer {
     io: Io,
     feed: String,
+    group: String,
     member: Member,
     loans: Vec<Loan>,
     extended_at: Instant,
@@ -72,9 +74,10 @@ pub async fn consume(topic: Topic, call: u64, control: Watched<Control>, request
         return Err(refused(Code::UnknownGroup, why));
     }
     // A loan only says whose channel it is. With a longer turn it would be pushed the whole backlog for each batch.
-    let pool = Pool::new().in_topic(feed.clone()).for_group(group).room(CHANNELS).turn(1);
+    let pool = Pool::new().in_topic(feed.clone()).for_group(group.clone()).room(CHANNELS).turn(1);
     let member = io.join(pool.deadline(DEADLINE), None);
-    let mut consumer = Consumer { io: io.clone(), feed, member, loans: Vec::new(), extended_at: io.now() };
+    let mut consumer =
+        Consumer { io: io.clone(), feed, group, member, loans: Vec::new(), extended_at: io.now() };
     let pulled = || control.until(|it| std::mem::take(&mut it.is_pulled).then_some(()));
     let linger = Duration::from_millis(linger.into());
     let (mut due, mut next_linger, mut follower) = (None, linger, follows.then(|| Follower::new(io.now())));
@@ -89,14 +92,21 @@ pub async fn consume(topic: Topic, call: u64, control: Watched<Control>, request
             consumer.take_loans()?;
         }
         if due.take_if(|due| *due <= io.now()).is_some() {
-            let mut pages = consumer.read().await?;
-            let events = Vec::from_iter(pages.iter().flatten().flat_map(|page| events_in(page)));
             let give = |data: String| {
                 io.emit(Event::Pulled { call, data });
                 pulled()
             };
             if let Some(follower) = &mut follower {
+                let later = consumer.read(|loan| consumer.followed_to(loan, &topic)).await?;
+                consumer.note_followed(&later, &topic);
+                consumer.keeping_loans(give_changes(&topic, follower, &events_of(&later), give)).await?;
+            }
+            let mut pages = consumer.read(|loan| Some(loan.held.committed)).await?;
+            let events = events_of(&pages);
+            if let Some(follower) = &mut follower {
+                consumer.note_followed(&pages, &topic);
                 let failed = consumer.keeping_loans(give_changes(&topic, follower, &events, give)).await?;
+                consumer.forget_followed(&topic);
                 let has_failed =
                     |event: &str| standby::conversation_in(event).is_some_and(|name| failed.contains(&name));
                 for page in pages.iter_mut().filter(|_| !failed.is_empty()) {
@@ -126,6 +136,9 @@ async fn give_changes<Giving: Future<Output = ()>>(
     events: &[&str],
     give: impl Fn(String) -> Giving,
 ) -> Outcome<BTreeSet<String>> {
+    if events.is_empty() {
+        return Ok(BTreeSet::new());
+    }
     let reads =
         follower.changed(events, topic.io.now()).into_iter().map(|(name, (given, removals))| async move {
             (standby::changes(topic, &name, given, &removals).await, name)
@@ -156,6 +169,10 @@ async fn give_changes<Giving: Future<Output = ()>>(
 
 fn last_of(page: &Followed) -> Option<Position> {
     page.messages.last()?.position
+}
+
+fn events_of(pages: &[Option<Box<Followed>>]) -> Vec<&str> {
+    pages.iter().flatten().flat_map(|page| events_in(page)).collect()
 }
 
 /// Anybody who may send can store anything, and that must not stall a sink.
@@ -200,23 +217,49 @@ impl Consumer {
         Ok(())
     }
 
-    /// Gives a page for each loan, unless its shard is in trouble. That channel is lent again after the batch.
-    async fn read(&self) -> Outcome<Vec<Option<Box<Followed>>>> {
+    fn key_of(&self, loan: &Loan) -> (String, String, String) {
+        (self.feed.clone(), loan.name.clone(), self.group.clone())
+    }
+
+    /// The last event of a loan's channel that has been given since a batch failed, if one has.
+    fn followed_to(&self, loan: &Loan, topic: &Topic) -> Option<Position> {
+        lock(&topic.registry).followed.get(&self.key_of(loan)).copied().filter(|&it| it > loan.held.committed)
+    }
+
+    /// Call before giving these pages, since a host that fails ends the call.
+    fn note_followed(&self, pages: &[Option<Box<Followed>>], topic: &Topic) {
+        let followed = &mut lock(&topic.registry).followed;
+        for (loan, page) in self.loans.iter().zip(pages) {
+            if let Some(end) = page.as_deref().and_then(last_of) {
+                followed.entry(self.key_of(loan)).and_modify(|it| *it = end.max(*it)).or_insert(end);
+            }
+        }
+    }
+
+    fn forget_followed(&self, topic: &Topic) {
+        let followed = &mut lock(&topic.registry).followed;
+        self.loans.iter().for_each(|loan| _ = followed.remove(&self.key_of(loan)));
+    }
+
+    /// Gives a page for each loan that has a position to read `after`, unless its shard is in trouble. That channel is
+    /// lent again after the batch.
+    async fn read(&self, after: impl Fn(&Loan) -> Option<Position>) -> Outcome<Vec<Option<Box<Followed>>>> {
         let io = self.io.ending_by(self.io.now() + PATIENCE);
         let reads = self.loans.iter().map(|loan| {
             let channel = Channel::new(loan.name.clone()).in_topic(self.feed.clone());
-            let start = Some(follow::Start::After(loan.held.committed));
-            // The loan has just given the position, so no restore can have undone it.
+            let start = Some(follow::Start::After(after(loan)?));
+            // The loan has just given any position that a commit relies on, so no restore can have undone it.
             let generation = Some(ANY_GENERATION);
-            io.follow(channel, Follow { start, generation, max_bytes: PAGE_BYTES, ..Follow::default() })
+            Some(io.follow(channel, Follow { start, generation, max_bytes: PAGE_BYTES, ..Follow::default() }))
         });
-        let pages = join_all(reads).await.into_iter().map(|page| match page {
-            Err(failure) if failure.code() != Code::Forbidden => {
-                tracing::warn!("could not read a channel of the topic {}: {failure}", self.feed);
-                Ok(None)
-            }
-            page => page.map(Some),
-        });
+        let pages =
+            join_all(reads.map(OptionFuture::from)).await.into_iter().map(|page| match page.transpose() {
+                Err(failure) if failure.code() != Code::Forbidden => {
+                    tracing::warn!("could not read a channel of the topic {}: {failure}", self.feed);
+                    Ok(None)
+                }
+                page => page,
+            });
         pages.collect()
     }
 

@@ -1,7 +1,8 @@
 """Lets the nodes that run beside a failing one end, so that their results are stored.
 
 LangGraph would cancel them at once. They would then run again after a postponement, and a tool that has had
-its effect would be missing from a failed turn.
+its effect would be missing from a failed turn. Nothing tells a slow node from one that waits for the failed
+one's work, so the wait has a limit. The turn then fails, and is not postponed.
 """
 
 from __future__ import annotations
@@ -18,6 +19,8 @@ from langchain_core.callbacks import BaseCallbackHandler
 from langgraph.errors import GraphBubbleUp
 from langgraph.pregel._retry import _should_retry_on, arun_with_retry
 from langgraph.types import RetryPolicy
+
+from ..turns._attempt import log
 
 
 @dataclass
@@ -39,8 +42,10 @@ class Siblings(BaseCallbackHandler):
 
     run_inline = raise_error = True
 
-    def __init__(self) -> None:
-        self._loop = asyncio.get_running_loop()
+    def __init__(self, patience: float) -> None:
+        self._loop, self._patience = asyncio.get_running_loop(), patience
+        # Whether a node has been left to be cancelled. A new attempt would repeat its effects.
+        self.has_given_up = False
         self._tries: dict[UUID, _Try] = {}
         self._ends: dict[asyncio.Task[Any], asyncio.Event] = {}
 
@@ -60,10 +65,15 @@ class Siblings(BaseCallbackHandler):
         # A retry must not be held, since the others may be waiting for its work.
         elif not own.is_retried(error):
             own.ended.set()
-            while running := [
-                it for it in self._tries.values() if it.step == own.step and not it.ended.is_set()
-            ]:
-                await running[0].ended.wait()
+            try:
+                await asyncio.wait_for(self._await_step(own.step), self._patience)
+            except asyncio.TimeoutError:
+                log.warning("a node has failed, and those beside it are cancelled after %g s", self._patience)
+                self.has_given_up = True
+
+    async def _await_step(self, step: object) -> None:
+        while running := [it for it in self._tries.values() if it.step == step and not it.ended.is_set()]:
+            await running[0].ended.wait()
 
 
 def _retries_of_caller() -> tuple[Sequence[RetryPolicy], int]:

@@ -19,7 +19,7 @@ from langgraph.checkpoint.base import empty_checkpoint
 from langgraph.graph.state import CompiledStateGraph
 from langgraph.types import Command, StateSnapshot
 
-from .._limits import Duration
+from .._limits import Duration, seconds
 from ..turns import Part, Turn
 from ..turns._attempt import DEFAULT_WAIT, Restart, log
 from . import _content, _parts
@@ -61,6 +61,7 @@ async def run(
     config: RunnableConfig | None = None,
     show_results: bool = False,
     approval_timeout: Duration = DEFAULT_WAIT,
+    sibling_timeout: Duration = 300,
 ) -> AsyncGenerator[str | Part, None]:
     """Yields the graph's answer. The turn waits for a person at each `interrupt`.
 
@@ -71,8 +72,10 @@ async def run(
         context: This and `config` go to the graph. Nodes find the turn in `config["configurable"]["turn"]`.
         show_results: Lets every reader of the conversation see the tools' results.
         approval_timeout: An `interrupt` that has had no reply after so long returns None.
+        sibling_timeout: The nodes beside a failed one get so long to end, and are then cancelled.
     """
     _check(graph, config or {})
+    siblings = Siblings(seconds(sibling_timeout))
     with Run(turn, "checkpoint", name) as own:
         # The turn keeps the state that it begins with, since the earlier turns may be trimmed while it waits.
         beginning = StepLog(turn, lambda number: f"state-{own.prefix}{number}")
@@ -85,7 +88,7 @@ async def run(
             await beginning.append(memory.beginning())
         for step in beginning.steps:
             yield {"type": _parts.GRAPH_STATE, "name": name, "result_step": step}
-        graph_run = _GraphRun(graph, turn, own, memory, config, context)
+        graph_run = _GraphRun(graph, turn, own, memory, config, context, siblings)
         parts = graph_run.answer.parts
         task = asyncio.create_task(graph_run.finish(input or {}, approval_timeout))
         task.add_done_callback(lambda _: parts.put_nowait(None))
@@ -115,9 +118,16 @@ def _check(graph: Graph, config: RunnableConfig) -> None:
 
 class _GraphRun:
     def __init__(
-        self, graph: Graph, turn: Turn, own: Run, memory: Memory, config: RunnableConfig | None, context: Any
+        self,
+        graph: Graph,
+        turn: Turn,
+        own: Run,
+        memory: Memory,
+        config: RunnableConfig | None,
+        context: Any,
+        siblings: Siblings,
     ) -> None:
-        self._turn, self._own, self._context = turn, own, context
+        self._turn, self._own, self._context, self._siblings = turn, own, context, siblings
         self._refusal_step = f"refused-{own.prefix}input"
         self.memory = memory.without_earlier_media() if self._refusal_step in turn.steps else memory
         self._codec = Codec(self.memory.messages)
@@ -126,7 +136,7 @@ class _GraphRun:
         self._graph: Graph = graph.copy({"checkpointer": self._saver})
         place: Any = {"configurable": {"thread_id": turn.id, "turn": turn}}
         self._place, self._thread = place, Thread(self._graph, place)
-        self._config = merge_configs(config, place, {"callbacks": [self.answer, Siblings()]})
+        self._config = merge_configs(config, place, {"callbacks": [self.answer, siblings]})
 
     async def finish(self, input: Mapping[str, Any], timeout: Duration) -> dict[str, dict[str, Any]]:
         """Runs the graph to its end, and gives its state and its subgraphs' by their namespaces."""
@@ -181,7 +191,7 @@ class _GraphRun:
                     pass
         except Exception as error:
             # A new attempt repeats the node. After any other error, that may have had its effect.
-            if error in self.answer.model_errors:
+            if error in self.answer.model_errors and not self._siblings.has_given_up:
                 postpone_if_limited(error, self._turn.attempt)
                 await self._restart_if_refused(error)
             raise
