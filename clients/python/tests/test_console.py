@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import asyncio
 import contextlib
 import os
 import re
@@ -320,3 +321,52 @@ async def test_an_overdue_picture_is_not_healthy_and_a_wildcard_is_no_link(
     await expect(page).to_have_title("Checking · Runnel")
     await page.route(f"{url}?*", lambda route: route.abort())
     await expect(page.locator("#stale a")).to_have_attribute("href", "http://second.example:7480/")
+
+
+async def test_suspended_channels_are_listed_although_nothing_is_unread(page: Page, small: Node) -> None:
+    async with runnel.Client([small.address], timeout=PATIENCE) as client:
+        # These fill more than a page of each shard, ahead of the suspended ones.
+        for batch in range(35):
+            await asyncio.gather(*(client.send(f"busy-{batch}-{number}", "hello") for number in range(200)))
+        for name in ("quiet-1", "quiet-2"):
+            position = await client.send(name, "hello")
+            async with client.attach(name) as hold:
+                await hold.commit(position)
+            await client.suspend(name, 3600)
+        await client.suspend("unborn", 3600)
+        await page.goto(small.console)
+        await card(page, "Topics").get_by_title("List the suspended channels").click()
+        found = card(page, "In default")
+        await expect(found.get_by_role("link")).to_have_text(["quiet-1", "quiet-2", "unborn"])
+        await expect(found.locator(".pill")).to_have_text(["Suspended"] * 3)
+        await client.resume("quiet-1")
+        await expect(found.get_by_role("link")).to_have_text(["quiet-2", "unborn"])
+
+        await find(page, "quiet")
+        await expect(found.get_by_role("link")).to_have_text(["quiet-2"])
+        await page.get_by_label("Only suspended").uncheck()
+        await find(page, "quiet")
+        await expect(found.get_by_role("link")).to_have_text(["quiet-1", "quiet-2"])
+
+
+async def test_a_channel_that_does_not_exist_is_shown_as_that(page: Page, demo: list[Node]) -> None:
+    await page.goto(f"{demo[0].console}/#channel?topic=default&name=mistyped")
+    main, resume = page.locator("main"), page.get_by_role("button", name="Resume")
+    await expect(main).to_contain_text("No such channel.")
+    await expect(main).not_to_contain_text("Caught up")
+    await expect(resume).to_be_hidden()
+
+    # A name can be suspended before its first send, and only then is there anything to resume.
+    await page.get_by_role("button", name="Suspend").click()
+    await expect(card(page, "Readers").get_by_role("table")).to_contain_text("Suspended for another")
+    await expect(main).to_contain_text("No such channel.")
+    await resume.click()
+    await expect(resume).to_be_hidden()
+
+    async with runnel.Client([demo[0].address], timeout=PATIENCE) as client:
+        await client.send("mistyped", "hello")
+        await expect(card(page, "Readers").get_by_role("table")).to_contain_text("No holder")
+        await expect(main).not_to_contain_text("No such channel.")
+        await client.delete("mistyped", force=True)
+        await expect(main).to_contain_text("No such channel.")
+        await expect(card(page, "Readers").get_by_role("table")).to_have_count(0)

@@ -153,15 +153,37 @@ async def test_open_metrics_open_nothing_else(tmp_path: Path) -> None:
         assert [node.ask(route, None)[0] for route in GUARDED] == [200] + [401] * (len(GUARDED) - 1)
 
 
-async def test_the_page_asks_for_a_token_and_forgets_it(page: Page, node: Node) -> None:
-    async def sign_in(token: str) -> None:
-        await page.get_by_label("Token").fill(token)
-        await page.get_by_role("button", name="Sign in").click()
+async def sign_in(page: Page, token: str) -> None:
+    await page.get_by_label("Token").fill(token)
+    await page.get_by_role("button", name="Sign in").click()
 
+
+async def test_a_bad_token_gets_its_reason_and_never_locks_the_form(page: Page, node: Node) -> None:
+    await page.goto(f"https://127.0.0.1:{node.http}/")
+    for token, reason in [("   ", "blank space"), ("пароль", "not a token"), ("x" * 500_000, "too long")]:
+        await sign_in(page, token)
+        await expect(page.get_by_role("alert")).to_contain_text(reason)
+        assert await page.evaluate("sessionStorage.length") == 0
+    await sign_in(page, "x" * 8192)
+    await expect(page.get_by_role("alert")).to_contain_text("token")
+
+    # A proxy may refuse what the node would take.
+    await page.route("**/api/cluster?*", lambda route: route.fulfill(status=400, body="<h1>Too large</h1>"))
+    await sign_in(page, "x" * 8192)
+    await expect(page.get_by_role("alert")).to_contain_text("the answer was 400")
+    await page.get_by_role("button", name="Sign out").click()
+    await page.unroute("**/api/cluster?*")
+
+    admin = node.token(ADMIN)
+    await sign_in(page, f"\ufeff {admin[:40]} \u200b{admin[40:]} ")
+    await expect(card(page, "Nodes")).to_be_visible()
+
+
+async def test_the_page_asks_for_a_token_and_forgets_it(page: Page, node: Node) -> None:
     await page.goto(f"https://127.0.0.1:{node.http}/#channel{NAMED}")
-    await sign_in(node.token("--consume"))
+    await sign_in(page, node.token("--consume"))
     await expect(page.get_by_role("alert")).to_contain_text("admin")
-    await sign_in(node.token(ADMIN))
+    await sign_in(page, node.token(ADMIN))
     await expect(card(page, "Messages")).to_contain_text(BODY)
     await page.reload()
     await expect(card(page, "Messages")).to_contain_text(BODY)

@@ -6,6 +6,19 @@ export const token = {
   forget: () => sessionStorage.removeItem("runnel-token"),
 };
 
+/** A node accepts no longer token than this. */
+const MAX_TOKEN_LENGTH = 8192;
+
+/** The token in a pasted text, without the line breaks and invisible marks that pasting adds, or why there is none. */
+export function parseToken(pasted) {
+  const text = pasted.replace(/[\s\p{Cf}]/gu, "");
+  if (!text) return { flaw: "That is only blank space. Paste a token." };
+  // A header can hold nothing else.
+  if (/[^!-~]/.test(text)) return { flaw: "That is not a token, which has only ASCII letters, digits and punctuation." };
+  if (text.length > MAX_TOKEN_LENGTH) return { flaw: `That is too long. A token has at most ${MAX_TOKEN_LENGTH} characters.` };
+  return { text };
+}
+
 const PATIENCE = 15_000;
 
 async function ask(path, options) {

@@ -3,7 +3,7 @@
 import { get, post } from "./api.js";
 import { card, figure, fill, h, note, pill, prose, table } from "./elements.js";
 import { count, date, plural, position, size, span } from "./format.js";
-import { link, stateOf } from "./listing.js";
+import { link, stateIfAbsent, stateOf } from "./listing.js";
 import { messages, readUpTo } from "./messages.js";
 import { dueTurns, turns } from "./turns.js";
 
@@ -33,16 +33,18 @@ function failure(group, channel, skip) {
 }
 
 function groups(channel, now, skip, paused) {
+  const shown = channel.groups.filter((group) => channel.exists || group.suspended_until || group.holder != null);
+  if (!channel.exists && !shown.length) return h("p.empty", "A suspension of this name would apply from its first message on.");
   const isTurnsOwn = (group) => paused && group.role === "conversations" && Math.abs(group.suspended_until - paused.until) < SAME_END;
   const state = (group) => (isTurnsOwn(group) && !group.parked ? ["calm", PAUSES[paused.status]] : stateOf(group, now));
   const holder = ({ holder }) => (holder == null ? h("span.muted", "Nobody") : h("span.name", holder || "(no name)"));
   return table([
     ["Group", "", (group) => h("span.name", group.name)],
-    ["State", "", (group) => [pill(state(group)), " ", note(pause(group, now)), ...failure(group, channel, skip)]],
+    ["State", "", (group) => [pill(channel.exists ? state(group) : stateIfAbsent(group.suspended_until)), " ", note(pause(group, now)), ...failure(group, channel, skip)]],
     ["Holder", "", holder],
     ["Committed", "number", (group) => position(group.committed)],
     ["Unread", "number", (group) => count(group.unread)],
-  ], channel.groups);
+  ], shown);
 }
 
 /** Nothing for a channel that was born of a send and is open. */
@@ -52,12 +54,15 @@ function form({ content_type, closed, ttl, expires_at }) {
   return closed || remarks.length ? [figure("Stream", closed ? "Closed" : "Open", remarks.join(" · "))] : [];
 }
 
+/** A name may be suspended before its first send, so its page still offers that. */
+const absence = () => h("p.card.empty", h("b", "No such channel."), " Nothing has been sent to this name, or it has expired or been deleted.");
+
 function figures(channel, now) {
   const { first, last, unread_since } = channel;
   return h(".figures",
     figure("Last position", position(last), first ? `held from ${position(first)}` : "no message is held"),
     figure("Oldest unread", unread_since ? span(now - unread_since) : "–", `at most · ${size(channel.unread_bytes)} unread`),
-    figure("Last active", channel.exists ? `${span(now - channel.active_at)} ago` : "–", channel.exists ? date(channel.active_at) : ""),
+    figure("Last active", `${span(now - channel.active_at)} ago`, date(channel.active_at)),
     ...form(channel),
     figure("Shard", channel.shard, `on ${channel.nodes.join(", ")}, led by ${channel.leader}`));
 }
@@ -85,10 +90,11 @@ export function channel(main, query) {
   const showMessages = messages(log, query, refresh);
   const showTurns = turns(conversation, query, refresh);
   let [now, refreshing, clearing, paused] = [0, Promise.resolve(), null, undefined];
+  let exists = false;
 
   async function resumed() {
     await refresh();
-    if (!problem.hidden) return "Any suspension has ended.";
+    if (!problem.hidden || !exists) return "Any suspension has ended.";
     return paused ? `Any suspension has ended, but its turn is still ${PAUSES[paused.status].toLowerCase()}.` : "Resumed.";
   }
 
@@ -122,12 +128,13 @@ export function channel(main, query) {
       if (error.status === 404) await showDeletedTopic();
       throw error;
     });
-    fill(summary, origin(info), figures(info, now));
+    exists = info.exists;
+    fill(summary, origin(info), exists ? figures(info, now) : absence());
     fill(standing, groups(info, now, skip, paused));
     fill(group, h("option", { value: "" }, "Every group"), info.groups.map(({ name }) => h("option", { value: name }, name)));
     const isOnlyText = info.role === "outputs" && info.groups.length < 2;
     [readers.hidden, group.hidden, suspend.hidden, length.hidden] = [false, info.groups.length < 2, isOnlyText, isOnlyText];
-    resume.hidden = isOnlyText && !info.groups[0]?.suspended_until;
+    resume.hidden = (isOnlyText || !exists) && !info.is_suspended;
     await showMessages(info);
     const before = paused?.until;
     paused = (await dueTurns(query, info, await showTurns(info))).find(({ status }) => status in PAUSES);

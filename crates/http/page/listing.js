@@ -3,7 +3,8 @@
 import { h, note, pill, table } from "./elements.js";
 import { count, size, span } from "./format.js";
 
-export const link = (view, { topic, name }) => `#${view}?${new URLSearchParams({ topic, name })}`;
+export const link = (view, { topic, name, suspended }) =>
+  `#${view}?${new URLSearchParams({ topic, name, ...(suspended && { suspended: true }) })}`;
 
 /** A group's state, as a tone and words. A suspension is somebody's wish, and no trouble. */
 export function stateOf(group, now) {
@@ -24,13 +25,21 @@ function worstGroup({ groups }, now) {
   return [...groups].sort((a, b) => rank(b) - rank(a) || b.unread - a.unread)[0];
 }
 
+/** A group has not caught up with a channel that does not exist. */
+export const stateIfAbsent = (isSuspended) => ["calm", isSuspended ? "Suspended" : "No message yet"];
+
+function stateOfRow({ channel, group }, now) {
+  if (channel.exists && group) return stateOf(group, now);
+  return channel.exists && !channel.is_suspended ? null : stateIfAbsent(channel.is_suspended);
+}
+
 export function listing(channels, now) {
   const rows = channels.map((channel) => ({ channel, group: worstGroup(channel, now) }));
   const namesTopics = channels.some((channel) => channel.topic !== "default");
   const place = ({ channel, group }) => [namesTopics && channel.topic, group?.name !== "default" && group?.name].filter(Boolean).join(" · ");
   return table([
     ["Channel", "", (row) => [h("a.name", { href: link("channel", row.channel) }, row.channel.name), " ", note(place(row))]],
-    ["State", "", ({ group }) => group && pill(stateOf(group, now))],
+    ["State", "", (row) => stateOfRow(row, now) && pill(stateOfRow(row, now))],
     ["Unread", "number", ({ group }) => count(group?.unread)],
     ["Size", "number.wide", ({ channel }) => size(channel.unread_bytes)],
     ["Age", "number", ({ channel }) => (channel.unread_since ? span(now - channel.unread_since) : "–")],

@@ -1,6 +1,6 @@
 // Chooses the view by the address, and gives it a new picture of the cluster each second while the tab is in sight.
 
-import { get, token } from "./api.js";
+import { get, parseToken, token } from "./api.js";
 import { channel } from "./channel.js";
 import { lossOfContact } from "./contact.js";
 import { fill, h, prose } from "./elements.js";
@@ -38,14 +38,18 @@ function route() {
   // A new element, so that what the last view still awaits lands nowhere.
   const main = h("main");
   document.querySelector("main").replaceWith(main);
+  // Whatever the node makes of a token, there is a way back to the form.
+  leave.hidden = !token.get();
   if (!enter.hidden) return;
   const open = new Map([["channel", channel], ["search", search]]).get(view) ?? overview;
   const [topic, name] = [given.get("topic") ?? (open === search ? "" : "default"), given.get("name") ?? ""];
+  const suspended = open === search && given.has("suspended");
+  [finder.elements.suspended.checked, finder.elements.name.required] = [suspended, !suspended];
   if (open === search) {
     finder.elements.name.value = name;
     offerTopics(topic);
   }
-  show = unlessBusy(open(main, { topic, name }));
+  show = unlessBusy(open(main, { topic, name, ...(suspended && { suspended }) }));
   if (picture) show(picture);
 }
 
@@ -53,7 +57,7 @@ function signOut(why) {
   fill(refusal, token.get() && prose(why));
   token.forget();
   [picture, enter.hidden, document.title] = [null, false, "Runnel"];
-  [badge, finder, stale, leave].forEach((element) => (element.hidden = true));
+  [badge, finder, stale].forEach((element) => (element.hidden = true));
   route();
 }
 
@@ -77,6 +81,7 @@ function warn(why) {
 }
 
 async function refresh() {
+  const sent = token.get();
   // The first picture takes a survey, which may be slow.
   const watchdog = picture && setTimeout(() => warn(SILENT), SILENCE);
   try {
@@ -88,13 +93,15 @@ async function refresh() {
     picture = next;
     if (isRestored) route();
   } catch (error) {
+    // The answer to an earlier token says nothing of the present one.
+    if (token.get() !== sent) return;
     if (error.status === 401 || error.status === 403) return signOut(error.message);
     return warn(error.name === "TimeoutError" ? SILENT : error.message);
   }
   const isOverdue = Date.now() - changedAt > picture.period + OVERDUE;
   const [tone, words] = verdict(picture);
   announce(tone === "good" && isOverdue ? ["muted", "Checking"] : [tone, words]);
-  [stale.hidden, finder.hidden, leave.hidden] = [true, false, !token.get()];
+  [stale.hidden, finder.hidden] = [true, false];
   offerTopics(finder.elements.topic.value);
   show(picture);
 }
@@ -105,11 +112,14 @@ finder.addEventListener("submit", (event) => {
   if (location.hash === wanted) route();
   else location.hash = wanted;
 });
+finder.elements.suspended.addEventListener("change", ({ target }) => (finder.elements.name.required = !target.checked));
 enter.addEventListener("submit", (event) => {
   event.preventDefault();
-  // A header can't hold anything else, and no token does.
-  token.set(enter.elements.token.value.replace(/[^!-~]/g, ""));
+  const { text, flaw } = parseToken(enter.elements.token.value);
   enter.reset();
+  fill(refusal, flaw);
+  if (flaw) return;
+  token.set(text);
   enter.hidden = true;
   route();
 });

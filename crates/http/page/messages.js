@@ -52,7 +52,7 @@ export function messages(parent, query, refresh) {
     ];
     const placeholder = (seq) => h(".message", h("div", h("b", position({ ...channel.last, seq })), " ", note("not read yet")));
     const rows = seqs.map((seq) => (loaded.has(seq) ? message(loaded.get(seq), channel) : placeholder(seq)));
-    const nothing = h("p.empty", channel.exists ? "No message is held." : "This channel does not exist. It has had no send, or has expired.");
+    const nothing = h("p.empty", "No message is held.");
     fill(parent, card("Messages", buttons, rows.length ? rows : nothing));
   }
 

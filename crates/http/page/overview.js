@@ -2,7 +2,7 @@
 
 import { card, figure, fill, h, note, pill, prose, table } from "./elements.js";
 import { count, latency, plural, size, span } from "./format.js";
-import { listing } from "./listing.js";
+import { link, listing } from "./listing.js";
 import { plot } from "./plot.js";
 
 const TONES = ["bad", "warn", "calm", "good"];
@@ -62,6 +62,12 @@ function troubles(picture) {
   return h(`.card.troubles.${verdict(picture)[0]}`, { hidden: !lines.length && "" }, paragraphs);
 }
 
+/** A count of suspended channels, which leads to their list. Those with nothing unread are among no lagging ones. */
+function suspended(number, topic = "") {
+  const href = link("search", { topic, name: "", suspended: true });
+  return number ? h("a", { href, title: "List the suspended channels" }, count(number)) : count(number);
+}
+
 function figures({ topics, history }) {
   const sum = (field, counted = topics) => counted.reduce((total, topic) => total + topic[field], 0);
   // Nobody waits for what is unread among outputs.
@@ -75,7 +81,7 @@ function figures({ topics, history }) {
     figure("Live channels", count(sum("channels")), extent),
     figure("Unread channels", count(unread), size(sum("unread_bytes", awaited))),
     figure("Oldest unread", unread ? span(oldest) : "–", "at most"),
-    figure("Suspended", count(sum("suspended")), "on purpose"),
+    figure("Suspended", suspended(sum("suspended")), "on purpose"),
     figure("Parked", count(sum("parked")), "until resumed", sum("parked") ? "bad" : ""));
 }
 
@@ -137,7 +143,7 @@ function topics({ topics }) {
     ["Topic", "", (topic) => [h("span.name", topic.name), " ", note([ROLES[topic.role], topic.is_incomplete && "incomplete"].filter(Boolean).join(" · "))]],
     ["Channels", "number", (topic) => count(topic.channels)],
     ["Unread", "number", (topic) => count(topic.unread_channels)],
-    ["Suspended", "number.wide", (topic) => count(topic.suspended)],
+    ["Suspended", "number.wide", (topic) => suspended(topic.suspended, topic.name)],
     ["Parked", "number", (topic) => h(`span.${topic.parked ? "bad" : ""}`, count(topic.parked))],
     ["Oldest", "number", (topic) => (topic.unread_channels ? span(topic.oldest_unread_age) : "–")],
   ], [...topics].sort((a, b) => isOutputs(a) - isOutputs(b) || b.oldest_unread_age - a.oldest_unread_age)));

@@ -1,5 +1,5 @@
 // The channels whose names start with some text. A channel of just that name is found first, and the others shard by shard.
-// That walk is repeated for as long as the results are in sight.
+// The search for suspended channels also reads each shard's further pages. A walk is repeated for as long as the results are in sight.
 
 import { get } from "./api.js";
 import { card, fill, h, note, prose } from "./elements.js";
@@ -16,11 +16,15 @@ const FRESH = 2000;
 const inOrder = (a, b) => (a.role === "outputs") - (b.role === "outputs") || (a.name > b.name) - (a.name < b.name);
 
 /** Where to look, in order. Spaces around a name are more often pasted by accident than a part of it, so both are tried. */
-function plan({ topic, name }, topics) {
+function plan({ topic, name, suspended }, topics) {
   const variants = (...names) => [...new Set(names.map((it) => it || name))];
   const isFirst = (topic) => topic.role === "conversations";
   const all = topic ? [{ name: topic }] : [...topics].sort((a, b) => isFirst(b) - isFirst(a) || b.channels - a.channels);
   const pairs = (topics, names) => topics.flatMap((topic) => names.map((name) => ({ topic: topic.name, name })));
+  if (suspended) {
+    const prefixes = pairs(all.filter((topic) => topic.suspended !== 0 || topic.is_incomplete), [name.trim()]);
+    return { exact: [], prefixes: prefixes.map((question) => ({ ...question, suspended })) };
+  }
   return {
     exact: pairs(all, variants(name.trim(), name)),
     // Outputs begin with their conversation's name, and are easily taken for it.
@@ -45,7 +49,8 @@ export function search(main, query) {
     const total = hasMore ? "There may be more. Type more of the name." : rows.size ? `${plural(rows.size, "channel")}.` : "No channel found.";
     const words = prose(outcome ? (failure && `The search failed: ${failure}`) || gap || total : `Looking: ${Math.floor(100 * progress)}%`);
     const [aside, body] = rows.size ? [note(words), listing([...rows.values()].sort(inOrder), now)] : [null, h("p.empty", words)];
-    const title = h("h1", "Channels that start with ", h("span.name", query.name.trim()));
+    const start = (query.name.trim() || !query.suspended) && [" that start with ", h("span.name", query.name.trim())];
+    const title = h("h1", query.suspended ? "Suspended channels" : "Channels", start || null);
     fill(main, title, card(`In ${query.topic || "all topics"}`, aside, body));
   }
 
@@ -64,10 +69,15 @@ export function search(main, query) {
       return step;
     }
 
+    async function readOn(question, page) {
+      while (page && goesOn()) [page] = (await ask({ ...question, ...page })).further_pages;
+    }
+
     for (const question of exact) if (goesOn()) await ask(question, ({ name }) => name === question.name);
     for (const [done, question] of prefixes.entries()) {
       for (let shard = 1; shard && goesOn(); ) {
         const step = await ask({ ...question, shard });
+        await Promise.all(step.further_pages.map((page) => readOn(question, page)));
         [shard, hasMore] = [step.next_shard, hasMore || step.has_more];
         progress = (done + (shard ? (shard - 1) / step.shards : 1)) / prefixes.length;
       }
@@ -81,7 +91,7 @@ export function search(main, query) {
     for (const row of stale.slice(0, CHECKS)) {
       // The walk reports a shard that does not answer.
       const channel = await get("channel", { topic: row.topic, name: row.name }).catch((error) => (error.status === 404 ? {} : row));
-      if (channel.exists) take([channel]);
+      if (channel.is_suspended || (channel.exists && !query.suspended)) take([channel]);
       else rows.delete(keyOf(row));
     }
   }

@@ -10,11 +10,12 @@ use axum::{Extension, Json};
 use futures_util::future::join_all;
 use runnel_client::{ANY_GENERATION, Channel, ChannelInfo, Failure, Position, ShardId, Start};
 use runnel_node::audit::{Act, Purpose};
+use runnel_proto::wire::Listing;
 use serde::Deserialize;
 use serde_json::{Value, json};
 
 use super::poller::{Poller, Pollers};
-use super::shapes::{Written, describe, message};
+use super::shapes::{Written, describe, is_suspended, message};
 use crate::Problem;
 use crate::access::Operator;
 use crate::roles::{self, Role};
@@ -33,6 +34,11 @@ pub struct Named {
     from: Option<String>,
     /// For a search: the shard to go on from. If absent, only the shard that owns the name itself is asked.
     shard: Option<u32>,
+    /// For a search: only suspended channels are wanted.
+    #[serde(default)]
+    suspended: bool,
+    /// For a search: only `shard` is asked, for the names above this one.
+    after: Option<String>,
     /// For a suspend or resume. Every group if absent.
     group: Option<String>,
     /// For a suspend. Until a resume if absent.
@@ -102,7 +108,8 @@ pub async fn read(
     poller.recent.answer(question, find).await
 }
 
-/// Names are spread over all shards, so a search goes in steps, for as long as the browser asks for the next.
+/// Names are spread over all shards, so a search goes in steps, for as long as the browser asks for the next. No index
+/// has the suspended channels, so the search for those also goes through each shard's further pages.
 pub async fn search(
     State(pollers): State<Pollers>,
     question: Uri,
@@ -113,15 +120,21 @@ pub async fn search(
     let find = async move {
         let (picture, cluster) = (own.picture().await?, own.client.ready().await?);
         let all = &cluster.shards;
-        let is_wanted = |id: &u32| named.shard.map_or_else(|| *id == named.shard(&own), |first| *id >= first);
+        let is_wanted = |id: &u32| match (named.shard, &named.after) {
+            (None, _) => *id == named.shard(&own),
+            (Some(first), None) => *id >= first,
+            (Some(only), Some(_)) => *id == only,
+        };
         let ids = std::collections::BTreeSet::from_iter(cluster.owners().map(|shard| shard.0));
         let mut shards = ids.into_iter().filter(is_wanted);
         let list = async |shard| {
-            if picture.health.leader(shard).is_none() {
-                return Ok(None);
+            let Some(leader) = picture.health.leader(shard) else { return Ok(None) };
+            if named.suspended && !picture.health.may_have_suspended(leader, &named.topic) {
+                return Ok(Some(Listing::default()));
             }
+            let after = Bytes::from(named.after.clone().unwrap_or_default());
             let listing = own.client.list(&named.topic, &named.name);
-            let page = own.paced(shard, |_| listing.page(ShardId(shard), Bytes::new())).await;
+            let page = own.paced(shard, |_| listing.page(ShardId(shard), after)).await;
             match page.map_err(Problem::from) {
                 // A name that is too long or a topic that is unknown must not pass for a silent shard.
                 Err(problem) if problem.status.is_client_error() => Err(problem),
@@ -130,18 +143,34 @@ pub async fn search(
         };
         let step: Vec<u32> =
             shards.by_ref().take(MAX_STEP.min(STEP_PER_NODE * cluster.members.len())).collect();
-        let pages =
+        let mut pages =
             join_all(step.iter().copied().map(list)).await.into_iter().collect::<Result<Vec<_>, _>>()?;
+        let mut further_pages = Vec::new();
+        for (shard, page) in step.iter().zip(&mut pages) {
+            let Some(page) = page.as_mut().filter(|_| named.suspended) else { continue };
+            page.channels.retain(is_suspended);
+            let after = match page.channels.get(NAMES_PER_SHARD) {
+                Some(_) => page.channels[NAMES_PER_SHARD - 1].name.clone(),
+                None => page.next.clone(),
+            };
+            page.channels.truncate(NAMES_PER_SHARD);
+            page.next.clear();
+            if !after.is_empty() {
+                further_pages.push(json!({ "shard": shard, "after": String::from_utf8_lossy(&after) }));
+            }
+        }
         let silent = step.iter().zip(&pages).filter_map(|(shard, page)| page.is_none().then_some(*shard));
         let role = Role::of(&cluster, &named.topic);
         let channels = pages.iter().flatten().flat_map(|page| page.channels.iter().take(NAMES_PER_SHARD));
         // An index sorts ahead of its folder's conversations, and is easily taken for one.
-        let is_shown = |it: &&ChannelInfo| !role.is_index(&it.name) || it.name == named.name;
+        let is_shown =
+            |it: &&ChannelInfo| !role.is_index(&it.name) || it.name == named.name || named.suspended;
         let channels = channels.filter(is_shown);
         Ok(Written::of(&json!({
             "channels": channels.map(|channel| describe(&named.topic, role, channel)).collect::<Value>(),
             "has_more": pages.iter().flatten().any(|page| page.channels.len() > NAMES_PER_SHARD || !page.next.is_empty()),
             "silent_shards": silent.collect::<Value>(),
+            "further_pages": further_pages,
             "next_shard": shards.next(),
             "shards": all.len() - 1,
         })))

@@ -24,6 +24,13 @@ pub struct Point {
     sync_p99: Option<f32>,
 }
 
+impl Point {
+    /// How many messages a second were stored or delivered.
+    pub fn messages(&self) -> f32 {
+        self.sends + self.deliveries
+    }
+}
+
 struct Totals {
     at: Instant,
     /// Sends, deliveries and commits.

@@ -13,7 +13,7 @@ use tokio::time::{Instant, timeout};
 
 use super::alarms::Alarms;
 use super::health::Health;
-use super::history::History;
+use super::history::{History, Point};
 use super::lagging::Lagging;
 use super::pace::Pace;
 use super::recent::Recent;
@@ -134,9 +134,12 @@ impl Poller {
     }
 
     fn show(&self, mut health: Health, history: &mut History, alarms: &mut Alarms) {
-        let is_checking = alarms.hold_back(&mut health.0.diagnosis.problems, Instant::now());
+        let is_checking = alarms.hold_back(&mut health.0.diagnosis, Instant::now());
         let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
         history.add(now, &health);
+        for node in health.cluster().members.iter().map(|member| member.id) {
+            self.pace.note_traffic(node, history.latest_of(node).map(Point::messages));
+        }
         let written = Written::of(&json!({
             "now": now,
             "period": period(health.cluster()).as_millis() as u64,

@@ -27,6 +27,11 @@ impl IntoResponse for Written {
     }
 }
 
+pub fn is_suspended(channel: &ChannelInfo) -> bool {
+    channel.suspended_without_groups_until != 0
+        || channel.groups.iter().any(|group| group.paused.is_some_and(|paused| paused.suspended_until != 0))
+}
+
 pub fn describe(topic: &str, role: Role, channel: &ChannelInfo) -> Value {
     let group = |group: &GroupInfo| {
         let paused = group.paused.unwrap_or_default();
@@ -49,6 +54,7 @@ pub fn describe(topic: &str, role: Role, channel: &ChannelInfo) -> Value {
         "name": String::from_utf8_lossy(&channel.name),
         "role": role,
         "exists": channel.exists,
+        "is_suspended": is_suspended(channel),
         "generation": channel.generation,
         "first": channel.first.map(position),
         "last": channel.last.map(position),
