@@ -3,16 +3,15 @@
 //! Prost finds out that a field is empty by `memcmp`, once for each level that it is nested in. With the dangling pointer
 //! of an empty `Bytes`, each such call takes some processors longer than all of this does.
 
-use prost::encoding::{bytes, encoded_len_varint, message};
+use prost::encoding::{encoded_len_varint, message};
 
 use crate::frame::Writer;
-use crate::frequent_events::{begin_item, begin_nested, nested_len, number_len, put_number};
-use crate::frequent_in_clients::{SALT_KEY, bytes_len, put_bytes};
+use crate::frequent_events::{begin_nested, nested_len, number_len, put_number};
+use crate::frequent_in_clients::{bytes_len, put_bytes};
 use crate::varint;
 use crate::wire::{Append, Call, Form, Producer, Send, call};
 
 const APPEND_KEY: u64 = 24 << 3 | 2;
-const ON_BEHALF_OF: u32 = 600;
 
 /// An append with no condition but its form and its producer.
 pub struct PlainAppend<'a> {
@@ -78,55 +77,10 @@ fn producer_len(Producer { id, epoch, seq }: &Producer) -> usize {
 impl Writer {
     /// Returns `false`, and adds nothing, unless the call is a plain append.
     pub(crate) fn push_plain_append(&mut self, call: &Call) -> bool {
-        let &Call {
-            shard,
-            number,
-            awaited,
-            ref topic,
-            ref channel,
-            ref group,
-            token: 0,
-            salt: salt @ 1..,
-            previous: 0,
-            elapsed: None,
-            untaken: false,
-            ref on_behalf_of,
-            lease_condition: None,
-            generation: None,
-            timeout: 0,
-            kind: Some(ref kind),
-        } = call
-        else {
-            return false;
-        };
-        let Some(append) = PlainAppend::of(kind) else { return false };
-        let payer = Some(on_behalf_of).filter(|payer| !payer.is_empty());
-        let length = number_len(shard.into())
-            + number_len(number)
-            + number_len(awaited.into())
-            + bytes_len(topic)
-            + bytes_len(channel)
-            + bytes_len(group)
-            + (encoded_len_varint(APPEND_KEY) + encoded_len_varint(append.length as u64) + append.length)
-            + (encoded_len_varint(SALT_KEY) + size_of_val(&salt))
-            + payer.map_or(0, |payer| bytes::encoded_len(ON_BEHALF_OF, payer));
-        self.push_with(|out| {
-            begin_item(out, 1, length);
-            out.reserve(length);
-            put_number(out, 1, shard.into());
-            put_number(out, 2, number);
-            put_number(out, 3, awaited.into());
-            put_bytes(out, 4, topic);
-            put_bytes(out, 5, channel);
-            put_bytes(out, 6, group);
-            append.encode(out);
-            varint::put(SALT_KEY, out);
-            out.extend_from_slice(&salt.to_le_bytes());
-            if let Some(payer) = payer {
-                bytes::encode(ON_BEHALF_OF, payer, out);
-            }
-        });
-        true
+        let Some(append) = call.kind.as_ref().and_then(PlainAppend::of) else { return false };
+        let length =
+            encoded_len_varint(APPEND_KEY) + encoded_len_varint(append.length as u64) + append.length;
+        self.push_plain_call(call, length, |out| append.encode(out))
     }
 }
 
@@ -144,7 +98,7 @@ mod tests {
 
         #[test]
         fn an_append_has_the_bytes_that_prost_gives_it(
-            [shard, number, awaited, salt, epoch, seq, abandon_after] in [(); 7].map(|()| number()),
+            [shard, number, awaited, salt, epoch, seq, abandon_after, previous] in [(); 8].map(|()| number()),
             [topic, channel, group, id, order, on_behalf_of] in [(); 6].map(|()| text()),
             messages in prop::collection::vec((text(), prop::option::of(text())), 0..3),
             (mode, content_type) in (-1..3, "[a-z/]{0,20}"),
@@ -164,7 +118,7 @@ mod tests {
             }));
             prop_assert_eq!(PlainAppend::of(&kind).is_some(), is_plain);
             let ([shard, awaited, salt], kind) = ([shard, awaited, salt].map(|number| number as u32), Some(kind));
-            let call = Call { shard, number, awaited, topic, channel, group, salt, on_behalf_of, kind, ..Call::default() };
+            let call = Call { shard, number, awaited, topic, channel, group, salt, previous, on_behalf_of, kind, ..Call::default() };
             let (mut ours, mut theirs) = (Writer::default(), Writer::default());
             ours.push_call(&call);
             theirs.push(&Request { kind: Some(request::Kind::Call(call)) });

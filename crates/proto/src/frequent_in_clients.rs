@@ -1,14 +1,17 @@
 //! A client's side of what every message causes: a send is encoded, and its answer and its delivery are decoded, each in
 //! one pass. Whatever is unusual in any way is left to prost.
 
+use prost::encoding::bytes;
+
 use crate::frame::{PlainDelivery, Writer};
 use crate::frequent_calls::{Fields, LENGTH_DELIMITED};
 use crate::frequent_events::{begin_item, begin_nested, nested_len, number_len, put_number};
 use crate::wire::{Call, Send, call};
 use crate::{Position, ShardId, Token, varint};
 
-pub(crate) const SALT_KEY: u64 = 40 << 3 | 5;
+const SALT_KEY: u64 = 40 << 3 | 5;
 const PREVIOUS_KEY: u64 = 50 << 3;
+const ON_BEHALF_OF: u32 = 600;
 
 /// An `Event` that borrows its frame.
 #[derive(Clone, Copy, Debug)]
@@ -61,6 +64,23 @@ impl Writer {
     /// Adds the `Request` of a send without headers, and returns whether the call was one.
     #[inline]
     pub(crate) fn push_plain_send(&mut self, call: &Call) -> bool {
+        let Some(call::Kind::Send(Send { body, headers })) = &call.kind else { return false };
+        headers.is_empty()
+            && self.push_plain_call(call, nested_len(bytes_len(body)), |out| {
+                begin_nested(out, 8, bytes_len(body));
+                put_bytes(out, 1, body);
+            })
+    }
+
+    /// Adds the `Request` of a call whose kind `put_kind` encodes in `kind_len` bytes. Returns `false`, and adds
+    /// nothing, if the call has any unusual field.
+    #[inline(always)]
+    pub(crate) fn push_plain_call(
+        &mut self,
+        call: &Call,
+        kind_len: usize,
+        put_kind: impl FnOnce(&mut Vec<u8>),
+    ) -> bool {
         // Every field is named, so that a new one cannot be left out unnoticed.
         let &Call {
             shard,
@@ -70,7 +90,7 @@ impl Writer {
             ref channel,
             ref group,
             token: 0,
-            salt,
+            salt: salt @ 1..,
             previous,
             elapsed: None,
             untaken: false,
@@ -78,23 +98,22 @@ impl Writer {
             lease_condition: None,
             generation: None,
             timeout: 0,
-            kind: Some(call::Kind::Send(Send { ref body, ref headers })),
+            kind: _,
         } = call
         else {
             return false;
         };
-        if !headers.is_empty() || !on_behalf_of.is_empty() || salt == 0 {
-            return false;
-        }
+        let payer = Some(on_behalf_of).filter(|payer| !payer.is_empty());
         let length = number_len(shard.into())
             + number_len(number)
             + number_len(awaited.into())
             + bytes_len(topic)
             + bytes_len(channel)
             + bytes_len(group)
-            + nested_len(bytes_len(body))
+            + kind_len
             + (2 + size_of_val(&salt))
-            + if previous == 0 { 0 } else { 1 + number_len(previous) };
+            + if previous == 0 { 0 } else { 1 + number_len(previous) }
+            + payer.map_or(0, |payer| bytes::encoded_len(ON_BEHALF_OF, payer));
         self.push_with(|out| {
             begin_item(out, 1, length);
             out.reserve(length);
@@ -104,13 +123,15 @@ impl Writer {
             put_bytes(out, 4, topic);
             put_bytes(out, 5, channel);
             put_bytes(out, 6, group);
-            begin_nested(out, 8, bytes_len(body));
-            put_bytes(out, 1, body);
+            put_kind(out);
             varint::put(SALT_KEY, out);
             out.extend_from_slice(&salt.to_le_bytes());
             if previous != 0 {
                 varint::put(PREVIOUS_KEY, out);
                 varint::put(previous, out);
+            }
+            if let Some(payer) = payer {
+                bytes::encode(ON_BEHALF_OF, payer, out);
             }
         });
         true
@@ -132,7 +153,7 @@ pub(crate) fn put_bytes(out: &mut Vec<u8>, field: u8, bytes: &[u8]) {
 
 #[cfg(test)]
 pub(crate) mod tests {
-    use bytes::Bytes;
+    use ::bytes::Bytes;
     use proptest::prelude::*;
     use prost::Message as _;
 

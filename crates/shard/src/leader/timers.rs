@@ -83,7 +83,7 @@ impl Standing<'_> {
 
     /// In development builds, and so in the simulator: the queue has every timer whose deadline `has_come`.
     fn assert_armed(&self, queue: &TimerQueue, has_come: impl Fn(Due) -> bool, state: &State) {
-        for timer in Timer::ALL {
+        for &timer in Timer::ALL {
             debug_assert!(
                 has_come(queue.deadline(timer)) || !has_come(self.due(timer, state)),
                 "the timer {timer:?} has work, and has not been armed"

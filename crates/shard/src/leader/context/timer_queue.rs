@@ -6,9 +6,22 @@
 
 use crate::timer::Due;
 
-/// The timers, in the order in which they fire. One may make a later one due in the same tick.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Timer {
+/// Declares [`Timer`] and [`Timer::ALL`] from one list.
+macro_rules! timers {
+    ($($timer:ident,)*) => {
+        /// The timers, in the order in which they fire. One may make a later one due in the same tick.
+        #[derive(Clone, Copy, Debug, PartialEq, Eq)]
+        pub enum Timer {
+            $($timer,)*
+        }
+
+        impl Timer {
+            pub const ALL: &[Timer] = &[$(Timer::$timer,)*];
+        }
+    };
+}
+
+timers! {
     Topics,
     Leaps,
     DiskFull,
@@ -35,40 +48,6 @@ pub enum Timer {
     Sessions,
     TimeEntry,
     Erasure,
-}
-
-impl Timer {
-    pub const ALL: [Timer; 26] = {
-        use Timer::*;
-        [
-            Topics,
-            Leaps,
-            DiskFull,
-            Lease,
-            DeferredCalls,
-            HeldBack,
-            Resumptions,
-            Follows,
-            Reads,
-            Abandonments,
-            Loans,
-            DeadWorkers,
-            ReturnedWorkers,
-            Acquittals,
-            UnreadSweep,
-            Pools,
-            Recount,
-            Restamp,
-            StoredCount,
-            Discounts,
-            Archiving,
-            DeathCount,
-            Handles,
-            Sessions,
-            TimeEntry,
-            Erasure,
-        ]
-    };
 }
 
 const _: () = assert!(Timer::ALL.len() < u32::BITS as usize);
@@ -131,7 +110,7 @@ mod tests {
             Vec::from_iter(std::iter::successors(next(None), |&timer| next(Some(timer))))
         };
         assert_eq!(urgent(&queue), Timer::ALL);
-        for timer in Timer::ALL {
+        for &timer in Timer::ALL {
             queue.store(timer, Due::Never);
         }
         queue.arm(Timer::TimeEntry);
