@@ -1,6 +1,7 @@
 """Runs every reproduction, the fuzzers, the check of the promises and every mutant, a part at a time."""
 
 import argparse
+import fcntl
 import os
 import re
 import shlex
@@ -174,6 +175,13 @@ def parse(arguments: Sequence[str]) -> Options:
 def main() -> None:
     options = parse(sys.argv[1:])
     FOLDER.mkdir(parents=True, exist_ok=True)
+    try:
+        # The lock lasts as long as this process.
+        fcntl.flock(os.open(FOLDER, os.O_RDONLY), fcntl.LOCK_EX | fcntl.LOCK_NB)
+    except BlockingIOError:
+        sys.exit(f"Another run is using {FOLDER}.")
+    if free_gib() < options.keep_free:
+        sys.exit(f"The disk has {free_gib():.1f} GiB free, which is less than --keep-free.")
     parts = plan(options, free_gib())
     if not parts:
         sys.exit("No case or mutant is chosen by --match and --slice.")
