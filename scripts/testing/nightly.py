@@ -38,6 +38,7 @@ VERDICT = re.compile(
 OWN_PREPARATIONS = [
     Step("release", "cargo build --release --locked --package runnel"),
     *(Step(f"build-{it}", f"tests/previous-release/build {it}") for it in EARLIER_BUILDS.values()),
+    Step("compat-env", "cd tests/compat && npm ci --ignore-scripts --include=dev --no-audit --no-fund"),
     Step(
         "cases-env",
         f"cmp -s tests/reproductions/environment.yml {FOLDER}/env/installed || {{"
@@ -78,7 +79,7 @@ def plan(options: Options, free_gib: float) -> list[Step]:
         Step(
             "cases",
             f"LIMIT={CASE_LIMIT} {suite} --logs {FOLDER}/logs/cases {shlex.join(cases)}",
-            (*clients, "adapters-env", "go-build", "cases-env", *builds),
+            (*clients, "adapters-env", "go-build", "compat-env", "cases-env", *builds),
             ("chromium", "curl", "openssl", "weed", *NAMESPACES),
         ),
         Step(

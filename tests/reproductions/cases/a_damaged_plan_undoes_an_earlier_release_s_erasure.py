@@ -10,7 +10,7 @@ from pathlib import Path
 
 import cluster as harness
 from cluster import Cluster, addr
-from operator_steps import back_up
+from operator_steps import back_up, restore_after_naming
 from verdict import judge, require, say
 
 require("OLD_RUNNEL" in os.environ, "Set OLD_RUNNEL.")
@@ -33,22 +33,7 @@ if archive == first and os.environ.get("CONTROL") != "1":
     content = plan.read_bytes()
     plan.write_bytes(content[:-1] + bytes([content[-1] ^ 1]))
 copy = Cluster(1, listen=lambda _: addr(9), advertise=lambda _: addr(9), start=False)
-result = copy.cli(
-    "restore",
-    "--as-copy",
-    "--from",
-    archive,
-    "--undelete",
-    "--backup",
-    backups[archive],
-    "--address",
-    addr(9),
-    "--data",
-    copy.data(1),
-)
-say(result.stderr)
-if result.returncode:
-    judge("plans/" in result.stderr, f"The restore was refused: {result.stderr}")
+restore_after_naming(copy, archive, backups[archive], "alice/")
 copy.found()
 read = copy.cli("read", "alice/chat", "--raw")
 judge("NO_SUCH_CHANNEL" in read.stderr, f"A read of the erased channel gave: {read.stdout}{read.stderr}")

@@ -23,7 +23,12 @@ async def main() -> None:
     await asyncio.sleep(605)
     if not os.environ.get("CONTROL"):
         await append("newcomer")
-    await append("0")
+    try:
+        await append("0")
+    except runnel.ConditionFailed as error:
+        # A channel that has forgotten the producer can't know whether this is a repeat, so it refuses.
+        if error.code != runnel.Code.STALE_EPOCH or os.environ.get("CONTROL"):
+            raise
     copies = [it.text async for it in client.replay("log", topic="streams")].count("0")
     judge(copies == 1, f"The append is stored {copies} times.")
 

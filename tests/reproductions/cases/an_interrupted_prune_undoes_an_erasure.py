@@ -10,7 +10,7 @@ import signal
 
 import cluster as harness
 from cluster import Cluster, addr, sh
-from operator_steps import back_up
+from operator_steps import back_up, restore_after_naming
 from verdict import judge, require, say
 
 require("OLD_RUNNEL" in os.environ, "Set OLD_RUNNEL.")
@@ -43,20 +43,7 @@ say(listed := cluster.cli("backup", "list", archive, check=True).stdout)
 if outdated not in listed:
     judge(True, "The outdated backup was pruned too.")
 copy = Cluster(1, listen=lambda _: addr(9), advertise=lambda _: addr(9), start=False)
-copy.cli(
-    "restore",
-    "--as-copy",
-    "--undelete",
-    "--from",
-    archive,
-    "--backup",
-    outdated,
-    "--address",
-    addr(9),
-    "--data",
-    copy.data(1),
-    check=True,
-)
+restore_after_naming(copy, archive, outdated, "alice/")
 copy.found()
 read = copy.cli("read", "alice/chat", "--raw")
 judge("NO_SUCH_CHANNEL" in read.stderr, f"A read of the erased channel gave: {read.stdout}{read.stderr}")

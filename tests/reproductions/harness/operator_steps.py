@@ -45,6 +45,18 @@ def back_up(cluster, *folders, archive="archive", may_be_behind=False):
     return taken.stdout.split()[1]
 
 
+def restore_after_naming(copy: Cluster, archive: str, backup: str, erased_prefix: str) -> None:
+    """Restores a backup into the one node of `copy`. If that asks for the names of an erasure, it gives them and repeats."""
+    words = ["restore", "--as-copy", "--undelete", "--from", archive, "--backup", backup, "--address", addr(9), "--data", copy.data(1)]
+    result = copy.cli(*words)
+    say(result.stderr)
+    if result.returncode:
+        advice = re.search(r"name-erased ARCHIVE --backup (\S+)", result.stderr)
+        require(advice, f"The restore was refused: {result.stderr}")
+        copy.cli("backup", "name-erased", archive, "--backup", advice[1], "--prefix", erased_prefix, check=True)
+        copy.cli(*words, check=True)
+
+
 def restore(cluster, *flags, nodes=None, without=(), archive="archive", above=0):
     """Stops and empties the nodes, and restores the archive on them. It does not start them. `flags` are for the plan.
 
