@@ -26,6 +26,7 @@ use super::poller::tell_progress;
 use super::{Broker, Network, Poller};
 use crate::limits::Share;
 use crate::log_queue::LogQueue;
+use crate::overload::Senders;
 use crate::time_slice::{self, TimeSlice};
 
 /// The most of one frame that is passed to the broker at once, unless a single item is larger.
@@ -71,6 +72,8 @@ struct BulkGate {
     closed_since: Option<Instant>,
     /// It has held a frame back since the last time that none was postponed.
     is_holding: bool,
+    /// Only those who send large messages can shorten its queue. The log may be busy with others' and still keep up.
+    senders: Senders,
 }
 
 impl BulkGate {
@@ -87,9 +90,9 @@ impl Postponed {
         self.keys.push_back(key);
     }
 
-    /// Whether any frame waits for the log.
-    pub fn has_held_frames(&self) -> bool {
-        self.bulk.is_holding
+    /// The senders of large messages who should be asked to slow down, since frames keep waiting for the log.
+    pub fn pick_heavy(&mut self, now: Instant) -> Vec<ConnectionId> {
+        self.bulk.senders.pick_heavy(!self.bulk.is_holding, now)
     }
 
     /// How long the worker may sleep before it must go on with postponed frames.
@@ -221,17 +224,21 @@ impl Poller {
         for _ in 0..self.postponed.keys.len() {
             let Some(key) = self.postponed.keys.pop_front_if(|_| self.parsed < SLICE_BYTES) else { break };
             self.with(key, network, |poller, connection| {
-                if connection.rest.as_ref().is_some_and(|rest| rest.is_bulk())
-                    && !poller.postponed.bulk.admits(log.waiting_bytes() + poller.parsed, began)
-                {
+                let is_bulk = connection.rest.as_ref().is_some_and(|rest| rest.is_bulk());
+                if is_bulk && !poller.postponed.bulk.admits(log.waiting_bytes() + poller.parsed, began) {
                     held.push(key);
                     return Ok(());
                 }
                 if let (Some(mut rest), Party::Client(id)) = (connection.rest.take(), connection.party) {
                     let unparsed = connection.link.received.len();
-                    poller.parsed += rest
+                    let bytes = rest
                         .slice(|requests| broker.handle_request(id, requests))
                         .map_err(Ending::Rejected)?;
+                    poller.parsed += bytes;
+                    if is_bulk {
+                        let subject = connection.share.as_ref().map(Share::subject);
+                        poller.postponed.bulk.senders.count(id, subject, bytes);
+                    }
                     poller.postpone(key, connection, *rest);
                     poller.parse(key, connection, network, broker).map_err(Ending::Rejected)?;
                     connection.count_half_sent(unparsed, began, &network.totals);

@@ -324,8 +324,8 @@ impl Poller {
                 break;
             }
         }
-        let has_caught_up = self.clients_to_read.is_empty() && !self.postponed.has_held_frames();
-        for id in self.senders.pick_heavy(has_caught_up, self.clock.now()) {
+        let heavy = self.senders.pick_heavy(self.clients_to_read.is_empty(), self.clock.now());
+        for id in heavy.into_iter().chain(self.postponed.pick_heavy(self.clock.now())) {
             broker.slow_down(id);
         }
         self.take_postponed(network, log, broker);
