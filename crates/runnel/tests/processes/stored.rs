@@ -151,16 +151,31 @@ async fn assert_migrates_whole(name: &str) {
     assert_opens_whole(root.path(), &root.path().join("new")).await;
 }
 
+async fn finalize(folders: &Path) {
+    let _nodes = PORTS.map(|port| serve(folders, port));
+    until("the upgrade is finalized", async || call("cluster finalize").await.status == Some(0)).await;
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn killed_folders_of_format_8_open_as_they_are_and_are_whole_after_a_finalize() {
     isolated(async |_| {
         for finalizes in [false, true] {
             let root = unpack("format-8-388f9cfb");
             if finalizes {
-                let _nodes = PORTS.map(|port| serve(root.path(), port));
-                until("the upgrade is finalized", async || call("cluster finalize").await.status == Some(0))
-                    .await;
+                finalize(root.path()).await;
             }
+            assert_opens_whole(root.path(), root.path()).await;
+        }
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn killed_folders_of_formats_5_to_7_are_whole_after_a_finalize() {
+    isolated(async |_| {
+        for name in ["format-5-4c8de10f", "format-6-a6452b6b", "format-7-34fe1255"] {
+            let root = unpack(name);
+            finalize(root.path()).await;
             assert_opens_whole(root.path(), root.path()).await;
         }
     })
