@@ -98,6 +98,8 @@ struct Bounds {
     updated_at: Micros,
     /// The offset of this node's wall clock at that moment. Coasting measures the time that has passed from it.
     wall_offset: Micros,
+    /// What [`Clock::gained`] was at that moment.
+    gained: Micros,
     /// Whether a wall clock that is not known to be wrong had a part in the update.
     is_backed: bool,
 }
@@ -143,6 +145,8 @@ pub struct Clock {
     /// The size of the wall clock's last jump, and when it came.
     last_jump: (Micros, Micros),
     pace: DriftLine,
+    /// How much the wall clock has gained on the monotonic one in this process, without its jumps.
+    gained: Micros,
     /// Whether there has been a [`STALL`] since the last vote.
     has_stalled: bool,
     /// The latest bound when the bounds were last [settled](Clock::is_settled), and so when a call was last taken.
@@ -161,7 +165,7 @@ pub struct Clock {
     /// Whether the present vote includes clocks that have served their quarantine outside the bounds.
     follows_leap: bool,
     /// From this time on, the bounds have not moved towards wall clocks that were ahead.
-    steady_since: LogTime,
+    pub steady_since: LogTime,
     /// The lowest offset that the earliest bound has had since then, while most wall clocks were ahead.
     lowest_in_leap: Option<Micros>,
     /// The present or the last leap ahead of most wall clocks.
@@ -190,7 +194,8 @@ impl Clock {
         let own =
             Reading { interval: Interval::point(offset(saved.wall, at)), at, trust, ..Reading::default() };
         let interval = Interval { least: offset(saved.earliest, at), most: offset(saved.latest, at) };
-        let bounds = Bounds { interval, updated_at: at, wall_offset: own.interval.least, is_backed: false };
+        let bounds =
+            Bounds { interval, updated_at: at, wall_offset: own.interval.least, gained: 0, is_backed: false };
         let reckoning = saved
             .reckoning
             .map_or(interval, |it| Interval { least: offset(it.earliest, at), most: offset(it.latest, at) });
@@ -516,6 +521,7 @@ impl Clock {
         let (offset, gap) = (offset(wall, now), now - self.own.at);
         let (mut trust, step) = (self.own.trust, offset - self.wall_offset());
         self.reckoning = if step.abs() <= JUMP {
+            self.gained += step;
             self.reckoning.shifted(step)
         } else {
             self.reckoning.widened(drift_micros(gap))
@@ -558,12 +564,16 @@ impl Clock {
     }
 
     /// Sets a starting node's clock from the bounds that a running peer had at some moment between `since` and now.
-    pub fn start_from(&mut self, earliest: LogTime, latest: LogTime, since: Instant) {
+    /// It takes over that peer's [`Clock::steady_since`] with them, unless that is 0.
+    pub fn start_from(&mut self, earliest: LogTime, latest: LogTime, steady_since: LogTime, since: Instant) {
         if !self.is_set {
             let before = self.bounds.take();
             let own = before.filter(|_| self.can_reckon()).map(|_| self.reckoning);
             self.start_provisionally_from(earliest, latest, since);
             self.note_step(before);
+            if steady_since != 0 {
+                self.steady_since = steady_since;
+            }
             // A reckoning that only copies the peer's bounds would give a peer that drifts a second vote.
             let theirs = self.reckoning;
             self.reckoning = own.filter(|it| it.widened(JUMP).agrees_with(theirs)).unwrap_or(theirs);
@@ -613,7 +623,8 @@ impl Clock {
         let (updated_at, wall_offset) = (self.own.at, self.wall_offset());
         let interval = Interval::between(earliest, latest, micros(since), updated_at);
         if self.bounds.is_none() {
-            self.bounds = Some(Bounds { interval, updated_at, wall_offset, is_backed: false });
+            self.bounds =
+                Some(Bounds { interval, updated_at, wall_offset, gained: self.gained, is_backed: false });
             (self.reckoning, self.has_rebooted) = (interval, false);
         }
     }
@@ -928,7 +939,8 @@ impl Clock {
             (self.powered_on_at, self.leapt_to) = (self.wall().max(self.powered_on_at.saturating_add(1)), 0);
         }
         let (updated_at, wall_offset) = (self.own.at, self.wall_offset());
-        self.bounds = Some(Bounds { interval, updated_at, wall_offset, is_backed: false });
+        self.bounds =
+            Some(Bounds { interval, updated_at, wall_offset, gained: self.gained, is_backed: false });
         (self.is_set, self.has_stalled) = (true, false);
     }
 
@@ -951,6 +963,11 @@ impl Clock {
             let least = before.interval.least;
             self.lowest_in_leap = Some(self.lowest_in_leap.map_or(least, |it| it.min(least)));
         }
+        // Bounds that only narrow again after a cut, to where this node's clocks have carried them, have not moved.
+        let has_kept_pace = before.zip(self.bounds).is_some_and(|(before, after)| {
+            (after.interval.least - after.gained - (before.interval.least - before.gained)).abs() <= NEAR
+        });
+        let from = if has_kept_pace { to } else { from };
         let lowest = self.lowest_in_leap.map_or(from, |it| from.min(time(it, now)));
         if self.steady_since == 0 || makes_up(lowest, self.walls.last_ahead) {
             (self.steady_since, self.lowest_in_leap) = (to, None);

@@ -365,7 +365,7 @@ fn a_node_that_restarts_in_quarantine_does_not_vote_with_the_time_of_the_peer_th
     node.clock = Clock::restore(node.clock.save(boot), Some(boot), node.now());
     node.run(STEP, HOUR, &[]);
     let time = DAY + node.elapsed;
-    node.clock.start_from(time + 100, time + 350, node.now());
+    node.clock.start_from(time + 100, time + 350, 0, node.now());
     assert!(node.clock.reckoning().unwrap().latest < time + 50);
 }
 

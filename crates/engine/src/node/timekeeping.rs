@@ -63,6 +63,7 @@ impl Timekeeping {
 impl Node {
     /// The part of a heartbeat that [`Node::hear_time`] reads.
     pub(super) fn time_of_day(&self, to: NodeId, echo: Moment) -> Heartbeat {
+        let is_serving = self.view.peers.all.get(&to).is_some_and(|peer| peer.health.serving);
         Heartbeat {
             sent: Moment { process: self.process, micros: self.now.to_micros() },
             echo,
@@ -78,6 +79,7 @@ impl Node {
             powered_on_at: self.view.clock.powered_on_at,
             leapt_to: self.view.clock.leapt_to,
             before_gap: Some(self.view.clock.before_gap).filter(|it| it.time != 0),
+            steady_since: if is_serving { 0 } else { self.view.clock.steady_since },
             health: self.view.health,
             ..Heartbeat::default()
         }
@@ -145,9 +147,12 @@ impl Node {
         // A starting node cannot tell by itself whether its wall clock is wrong, so it begins with a peer's bounds.
         match heartbeat.earliest {
             0 => {}
-            _ if is_timely && heartbeat.is_clock_set && !is_quarantined => {
-                self.view.clock.start_from(heartbeat.earliest, heartbeat.latest, since)
-            }
+            _ if is_timely && heartbeat.is_clock_set && !is_quarantined => self.view.clock.start_from(
+                heartbeat.earliest,
+                heartbeat.latest,
+                heartbeat.steady_since,
+                since,
+            ),
             _ => {
                 let earliest = self.view.clock.earliest_to_take(heartbeat);
                 self.view.clock.start_provisionally_from(earliest, heartbeat.latest, since)

@@ -474,7 +474,7 @@ mod tests {
     fn briefed(next_expiry: LogTime) -> (Worker, NodeView) {
         let mut view = NodeView::new(NodeId(1), Config::default(), Cluster::default());
         view.clock.read_wall(WALL, Instant::ZERO);
-        view.clock.start_from(WALL, WALL, Instant::ZERO);
+        view.clock.start_from(WALL, WALL, 0, Instant::ZERO);
         let valid_until = Instant::from_millis(400);
         let mut briefing =
             Briefing { valid_until, next_expiry, heeded_peers: [PEER].into(), ..Briefing::default() };

@@ -221,11 +221,11 @@ fn a_read_since_a_time_leaves_out_nothing_of_a_stream_after_all_clocks_were_set_
     (0..16).for_each(|seed| set_all_clocks_beside_a_stream(seed, 2));
 }
 
-/// A known issue. Two of five nodes have round trips of 1.8 s, and three have rebooted since all clocks were set.
+/// The clocks follow the leap in two steps, and the second comes before the entry of the first has been applied.
 #[test]
-#[should_panic(expected = "no read succeeds")]
 fn reads_succeed_over_very_slow_links_after_all_clocks_were_set() {
     set_all_clocks(824);
+    set_all_clocks_beside_a_stream(64, 1);
 }
 
 fn set_one_clock(seed: u64) {
@@ -250,9 +250,21 @@ fn a_cut_does_not_pass_for_a_slow_link_beside_one_wrong_clock() {
     set_one_clock(89);
 }
 
-/// A known issue. The leader's clock is set by a second, and all nodes are cut off for 20 s before the roll call has ended.
+/// The leader's clock is set by a second, and all nodes are cut off for 20 s before the roll call has ended.
 #[test]
-#[should_panic(expected = "is too old for the read")]
 fn a_false_leap_is_refuted_after_a_long_cut() {
     set_one_clock(444);
+}
+
+/// The one clock that could refute it is cut off, and two nodes reboot as soon as it is back.
+#[test]
+fn a_false_leap_is_refuted_by_a_leader_that_has_rebooted() {
+    set_one_clock(1165);
+}
+
+/// A known issue. The returning node's bounds are still wide, and may hide a leap like the leader's (journal 4383).
+#[test]
+#[should_panic(expected = "is too old for the read")]
+fn a_read_does_not_begin_early_just_after_a_cut_beside_a_fast_leader() {
+    set_one_clock(1342);
 }

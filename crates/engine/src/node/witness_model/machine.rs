@@ -104,7 +104,7 @@ impl Machine {
             Machine { notes: Notes(disk.notes.clone()), disk, broker, volume: None, unsynced: Vec::new() };
         machine.broker.set_stamp(machine.broker.cluster().stamp());
         machine.broker.set_time(Instant::ZERO, WALL);
-        machine.broker.view.clock.start_from(WALL, WALL, Instant::ZERO);
+        machine.broker.view.clock.start_from(WALL, WALL, 0, Instant::ZERO);
         machine.flush();
         machine
     }

@@ -18,7 +18,8 @@ const REPEAT_GAP: Duration = Duration::from_secs(1);
 #[derive(Default)]
 pub struct Leaps {
     proposed_lead: Option<Lead>,
-    has_proposed_leap: bool,
+    /// The time to which this leader has last proposed to leap. The clocks may go further before that is applied.
+    proposed_leap: LogTime,
     /// The start of the cluster whose gap this leader has proposed last.
     proposed_power_on: Option<u64>,
     /// The greatest lag that has been logged since most wall clocks were last not ahead.
@@ -43,11 +44,10 @@ impl Leaps {
         if !is_settled {
             return;
         }
-        let leap = cx.term.unlogged_leap();
-        if let Some(to) = leap.filter(|_| !self.has_proposed_leap) {
+        if let Some(to) = cx.term.unlogged_leap().filter(|_| self.proposed_leap <= cx.state.summary.time) {
+            self.proposed_leap = to;
             cx.proposals.push(Command::LeapTo(to), cx.now);
         }
-        self.has_proposed_leap = leap.is_some();
         let (time, logged) =
             (cx.running_time(), self.proposed_lead.unwrap_or(cx.state.summary.lead.unwrap_or_default()));
         let expected = logged.at_log_time(time);
