@@ -138,8 +138,9 @@ impl Node {
         // The first comes at once: a shard can't be given to another node before it has had one.
         let is_old = self.now >= began_at + age || began == Address(0);
         let due_work = if wants_room { config.checkpoint_bytes } else { self.checkpoints.usual_work(config) };
-        self.checkpoints.work_since(tally, &self.workers.local().counters)
-            >= due_work * u64::from(percent) / 100
+        let work = self.checkpoints.work_since(tally, &self.workers.local().counters);
+        work >= due_work * u64::from(percent) / 100
+            || self.workers.quotas().room.is_filling_with(work)
             || self.is_checkpoint_wanted
             || self.workers.quotas().room.is_running_out()
             || self.workers.quotas().room.is_debt_large()

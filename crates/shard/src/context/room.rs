@@ -210,6 +210,13 @@ impl DiskRoom {
         self.headroom() == 0 && self.room.free_bytes < self.most_free_bytes / 3 * 2
     }
 
+    /// Whether a checkpoint should begin now, because as much `work` again as since the last one would make the disk
+    /// nearly full. Only a checkpoint lets that log be reclaimed. Too little of it would not be worth one.
+    pub fn is_filling_with(&self, work: u64) -> bool {
+        let left = self.above(self.room.threshold_bytes);
+        left != 0 && work >= left.max(self.room.threshold_bytes / 8)
+    }
+
     pub fn checkpoint_began(&mut self) {
         self.most_free_bytes = 0;
     }

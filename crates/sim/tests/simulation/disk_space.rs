@@ -83,6 +83,23 @@ fn two_replicas_with_room_go_on_without_a_full_one_which_catches_up_from_the_log
 }
 
 #[test]
+fn a_log_of_garbage_does_not_fill_a_short_disk_between_two_checkpoints() {
+    let seldom = |mut setup: Setup| {
+        setup.config.checkpoint_age = seconds(600);
+        setup
+    };
+    play_crowded((3, 3), seldom, |world, crowd| {
+        crowd.watch.run_for(world, seconds(2));
+        world.kill(B);
+        // The threshold is twice the reserve, and the index.
+        world.leave_free(C, 3 * RESERVE);
+        crowd.watch.run_for(world, seconds(90));
+        assert_eq!(refusals(crowd), 0);
+        world.start(B);
+    });
+}
+
+#[test]
 fn a_full_follower_takes_deletes_when_its_shard_cannot_do_without_it() {
     play_crowded(
         (3, 3),

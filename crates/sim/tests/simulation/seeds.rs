@@ -266,9 +266,8 @@ fn status_may_blame_the_witnesses_of_an_empty_node_that_has_yet_to_write() {
     simulate(COLD + SPLITTING + LASTING + 423_031);
 }
 
-/// A known issue. The probes' own log uses up a node's spare room before its next checkpoint is due (journal 4220).
+/// The probes' own log would use up a node's spare room before a checkpoint is due by its age or its size (journal 4220).
 #[test]
-#[should_panic(expected = "repair has stopped probe")]
 fn a_short_disk_reclaims_its_garbage_before_it_refuses_sends() {
     simulate(TAILING + CROWDED + 423_024);
 }
