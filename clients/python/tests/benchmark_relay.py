@@ -15,6 +15,7 @@ import re
 import statistics
 import subprocess
 import sys
+import tempfile
 import time
 import uuid
 from collections.abc import Iterable, Iterator
@@ -145,10 +146,24 @@ def nodes_cost(cluster: LocalCluster, answers: int, interval: float) -> dict[str
     return report((cpu_seconds(cluster._pids.values()) - before) / each / LOAD_PROCESSES / TOKENS, waits)
 
 
-async def relay_costs(language: str, intervals: list[str]) -> dict[str, dict[str, float]]:
+async def relay_costs(language: str, modes: dict[str, str]) -> dict[str, dict[str, float]]:
     """The servers run at the same time, so that a noisy host costs them all the same."""
-    modes = ["plain", *intervals]
-    return dict(zip(modes, await asyncio.gather(*(relay_cost(language, it) for it in modes)), strict=True))
+    costs = await asyncio.gather(*(relay_cost(language, it) for it in modes.values()))
+    return dict(zip(modes, costs, strict=True))
+
+
+@contextlib.contextmanager
+def other_systems() -> Iterator[dict[str, str]]:
+    """Gives their URLs. Each keeps one copy and does not wait for a sync, so only their clients compare."""
+    redis, nats = map(str, free_ports(2))
+    with tempfile.TemporaryDirectory() as folder, contextlib.ExitStack() as stack:
+        for command in (
+            ["redis-server", "--bind", "127.0.0.1", "--port", redis, "--save", "", "--dir", folder],
+            ["nats-server", "--addr", "127.0.0.1", "--port", nats, "--jetstream", "--store_dir", folder],
+        ):
+            process = subprocess.Popen(command, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
+            stack.callback(stack.enter_context(process).kill)
+        yield {"redis": f"redis://127.0.0.1:{redis}", "jetstream": f"nats://127.0.0.1:{nats}"}
 
 
 def main() -> None:
@@ -157,6 +172,7 @@ def main() -> None:
     parser.add_argument("--only", nargs="+", default=[*SERVERS, "nodes"], choices=[*SERVERS, "nodes"])
     parser.add_argument("--intervals", nargs="+", default=["0", "0.1"], help="the writers' flush intervals")
     parser.add_argument("--answers", type=int, default=1000, help="how many the nodes stream at once")
+    parser.add_argument("--compare", action="store_true", help="Python also relays by Redis and JetStream")
     arguments = parser.parse_args()
     cores = sorted(os.sched_getaffinity(0))
     os.sched_setaffinity(0, cores[:3])
@@ -168,7 +184,11 @@ def main() -> None:
             if name == "nodes":
                 found = {it: nodes_cost(cluster, arguments.answers, float(it)) for it in arguments.intervals}
             else:
-                found = asyncio.run(relay_costs(name, arguments.intervals))
+                modes = {it: it for it in ["plain", *arguments.intervals]}
+                with contextlib.ExitStack() as stack:
+                    if arguments.compare and name == "python":
+                        modes |= stack.enter_context(other_systems())
+                    found = asyncio.run(relay_costs(name, modes))
             steal = round((stolen_seconds() - stolen) / (time.monotonic() - began), 2)
             print(json.dumps({name: found, "steal_cores": steal}), flush=True)
 

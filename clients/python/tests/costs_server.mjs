@@ -6,10 +6,12 @@ import { setImmediate, setTimeout } from "node:timers/promises";
 import { connect } from "../../typescript/dist/index.js";
 import { Turns, fetchHandler } from "../../typescript/dist/turns/index.js";
 
-async function* model({ tokens, gap }) {
-  for (let count = 0; count < tokens; count++) {
-    yield "tok ";
-    await (gap > 0 ? setTimeout(1000 * gap) : setImmediate());
+async function* model({ tokens, gap, stamped }) {
+  for (let count = 0, began = Date.now(); count < tokens; count++) {
+    const due = began + 1000 * count * gap;
+    yield stamped ? `~${count}:${(due / 1000).toFixed(4)}~` : "tok ";
+    const pause = stamped ? Math.max(1, due + 1000 * gap - Date.now()) : 1000 * gap;
+    await (pause > 0 ? setTimeout(pause) : setImmediate());
   }
 }
 

@@ -16,10 +16,13 @@ from fastapi.responses import StreamingResponse
 from runnel.turns.fastapi import router
 
 
-async def model(tokens: int, gap: float) -> AsyncIterator[str]:
-    for _ in range(tokens):
-        yield "tok "
-        await asyncio.sleep(gap)
+async def model(tokens: int, gap: float, stamped: bool = False) -> AsyncIterator[str]:
+    """A stamped token has its number and the time at which it is due."""
+    began = time.time()
+    for number in range(tokens):
+        due = began + number * gap
+        yield f"~{number}:{due:.4f}~" if stamped else "tok "
+        await asyncio.sleep(due + gap - time.time() if stamped else gap)
 
 
 app = FastAPI()
@@ -40,8 +43,9 @@ async def listed(folder: str) -> int:
 
 
 @app.get("/plain")
-async def plain(tokens: int, gap: float) -> StreamingResponse:
-    events = (f"data: {json.dumps({'type': 'text', 'text': text})}\n\n" async for text in model(tokens, gap))
+async def plain(tokens: int, gap: float, stamped: bool = False) -> StreamingResponse:
+    texts = model(tokens, gap, stamped)
+    events = (f"data: {json.dumps({'type': 'text', 'text': text})}\n\n" async for text in texts)
     return StreamingResponse(events, media_type="text/event-stream")
 
 
