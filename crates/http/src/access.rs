@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use axum::extract::{Request, State};
 use axum::http::uri::Authority;
-use axum::http::{HeaderMap, HeaderValue, StatusCode, header};
+use axum::http::{HeaderMap, HeaderName, HeaderValue, StatusCode, header};
 use axum::middleware::Next;
 use axum::response::Response;
 use runnel_auth::{Action, Scope};
@@ -131,14 +131,19 @@ pub async fn check_console(
 }
 
 pub fn confine(mut response: Response) -> Response {
-    for (name, value) in [
-        ("content-security-policy", POLICY),
-        ("cross-origin-resource-policy", "same-origin"),
-        ("x-content-type-options", "nosniff"),
-        ("referrer-policy", "no-referrer"),
-        ("cache-control", "no-store"),
-    ] {
-        response.headers_mut().entry(name).or_insert(HeaderValue::from_static(value));
+    const fn pair(name: &'static str, value: &'static str) -> (HeaderName, HeaderValue) {
+        (HeaderName::from_static(name), HeaderValue::from_static(value))
+    }
+    // As a constant, their bytes are checked when this is compiled.
+    const CONFINING: [(HeaderName, HeaderValue); 5] = [
+        pair("content-security-policy", POLICY),
+        pair("cross-origin-resource-policy", "same-origin"),
+        pair("x-content-type-options", "nosniff"),
+        pair("referrer-policy", "no-referrer"),
+        pair("cache-control", "no-store"),
+    ];
+    for (name, value) in CONFINING {
+        response.headers_mut().entry(name).or_insert(value);
     }
     response
 }

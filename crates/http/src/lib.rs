@@ -21,6 +21,7 @@ use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
+use axum::extract::State;
 use axum::middleware::{from_fn_with_state, map_response};
 use axum::routing::get;
 use axum::{Extension, Router, http::StatusCode};
@@ -29,7 +30,7 @@ use runnel_node::Vitals;
 use runnel_tls::Credentials;
 use rustix::event::{PollFd, PollFlags};
 
-use listener::{ConnectionTable, Phase};
+use listener::{ConnectionTable, Phase, Routes};
 use problem::Problem;
 pub use streams::Origins;
 
@@ -138,7 +139,7 @@ impl Server {
     }
 }
 
-fn routes(config: Arc<Config>, connection_table: Arc<ConnectionTable>, threads: usize) -> Router {
+fn routes(config: Arc<Config>, connection_table: Arc<ConnectionTable>, threads: usize) -> Routes {
     let admins_only = from_fn_with_state(config.clone(), access::check_admin);
     let tally = streams::Tally::default();
     let backlogs = Extension(Arc::new(backlogs::Backlogs::default()));
@@ -147,7 +148,8 @@ fn routes(config: Arc<Config>, connection_table: Arc<ConnectionTable>, threads: 
     let api = console::api(console::Pollers::new(config.client.clone(), config.vitals.clone()))
         .layer(from_fn_with_state(config.clone(), access::check_console))
         .layer(admins_only.clone());
-    Router::new()
+    let streams = streams::Streams::new(config.clone(), tally, threads);
+    let router = Router::new()
         .route("/metrics", if config.open_metrics { metrics } else { metrics.layer(admins_only) })
         .merge(api.with_state(()))
         .layer(from_fn_with_state(config.clone(), access::guard_host))
@@ -157,6 +159,11 @@ fn routes(config: Arc<Config>, connection_table: Arc<ConnectionTable>, threads: 
         .route("/readyz", get(probes::readiness))
         .fallback(async || Problem::new(StatusCode::NOT_FOUND, "there is no such page"))
         .layer(map_response(async |response| access::confine(response)))
-        .merge(streams::routes(config.clone(), tally, threads).with_state(()))
-        .with_state(config)
+        .merge(streams::routes(streams.clone()).with_state(()))
+        .with_state(config);
+    // An append comes for each token, and the router would make a dozen allocations for it (journal 4361).
+    Arc::new(move |request| match streams::is_post_to_stream(&request) {
+        true => Box::pin(streams::guard_and_answer(State(streams.clone()), request)),
+        false => listener::route(&router, request),
+    })
 }

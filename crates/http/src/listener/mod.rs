@@ -20,7 +20,10 @@ use std::task::Poll;
 use std::time::Duration;
 
 use axum::Router;
-use axum::http::{HeaderValue, Request, Response, Version, header};
+use axum::extract::Request;
+use axum::http::{HeaderValue, Response, Version, header};
+use futures_util::FutureExt;
+use futures_util::future::BoxFuture;
 use hyper::body::{Body, Incoming};
 use hyper::server::conn::{http1, http2};
 use hyper::service::{Service, service_fn};
@@ -50,11 +53,20 @@ const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
 const LAST_HANDSHAKES: Duration = Duration::from_millis(200);
 const HTTP2: &[u8] = b"h2";
 
+/// Answers a request, which has its [`Exchange`] among its extensions.
+pub type Routes = Arc<dyn Fn(Request) -> Answering + Send + Sync>;
+pub type Answering = BoxFuture<'static, axum::response::Response>;
+
+/// Has the router answer.
+pub fn route(router: &Router, request: Request) -> Answering {
+    TowerToHyperService::new(router.clone()).call(request).map(|Ok(response)| response).boxed()
+}
+
 /// Accepts connections until the connection table is closing. Their tasks go on after that.
 pub async fn serve(
     listener: TcpListener,
     tls: Option<Arc<ServerConfig>>,
-    routes: Router,
+    routes: Routes,
     connection_table: Arc<ConnectionTable>,
 ) {
     let tls = tls.map(|tls| {
@@ -113,7 +125,7 @@ fn ignore_new_callers(listener: &TcpListener) {
     let _ = listener;
 }
 
-async fn attend(stream: TcpStream, from: IpAddr, tls: Option<TlsAcceptor>, routes: Router, seat: Arc<Seat>) {
+async fn attend(stream: TcpStream, from: IpAddr, tls: Option<TlsAcceptor>, routes: Routes, seat: Arc<Seat>) {
     // `readable` would not do, since a socket that has just been accepted is assumed to be.
     let Ok(1..) = stream.peek(&mut [0]).await else { return };
     seat.has_spoken(from);
@@ -135,7 +147,7 @@ fn tune(stream: &TcpStream) {
 }
 
 /// What goes wrong here is the caller's doing, and would let anyone fill the log.
-async fn converse_in_tls(stream: TcpStream, tls: TlsAcceptor, routes: Router, seat: Arc<Seat>) {
+async fn converse_in_tls(stream: TcpStream, tls: TlsAcceptor, routes: Routes, seat: Arc<Seat>) {
     // Each part is boxed, or the task would have room for all of them for as long as it lives.
     let handshake = Box::pin(tls.accept_with(stream, |tls| tls.set_buffer_limit(Some(MAX_UNSENT_BYTES))));
     let Ok(stream) = handshake.await.map(Box::new) else { return };
@@ -145,7 +157,7 @@ async fn converse_in_tls(stream: TcpStream, tls: TlsAcceptor, routes: Router, se
     converse_in_http2(stream, routes, seat).await;
 }
 
-async fn converse_in_http2(stream: impl AsyncRead + AsyncWrite + Unpin, routes: Router, seat: Arc<Seat>) {
+async fn converse_in_http2(stream: impl AsyncRead + AsyncWrite + Unpin, routes: Routes, seat: Arc<Seat>) {
     let mut http = http2::Builder::new(tasks::Executor);
     http.max_concurrent_streams(MAX_REQUESTS).max_header_list_size(MAX_HEAD_BYTES as u32);
     http.max_pending_accept_reset_streams(MAX_EARLY_RESETS);
@@ -160,7 +172,7 @@ async fn converse_in_http2(stream: impl AsyncRead + AsyncWrite + Unpin, routes: 
     let _ = connection.await;
 }
 
-async fn converse(stream: impl AsyncRead + AsyncWrite + Unpin, routes: Router, seat: Arc<Seat>) {
+async fn converse(stream: impl AsyncRead + AsyncWrite + Unpin, routes: Routes, seat: Arc<Seat>) {
     if let Some((stream, rest)) = Box::pin(until_taken_over(stream, routes, seat)).await {
         let _ = takeover::write_rest(stream, rest).await;
     }
@@ -168,7 +180,7 @@ async fn converse(stream: impl AsyncRead + AsyncWrite + Unpin, routes: Router, s
 
 async fn until_taken_over<S: AsyncRead + AsyncWrite + Unpin>(
     stream: S,
-    routes: Router,
+    routes: Routes,
     seat: Arc<Seat>,
 ) -> Option<(S, Paced)> {
     let handoff_slot = HandoffSlot::default();
@@ -187,7 +199,7 @@ async fn until_taken_over<S: AsyncRead + AsyncWrite + Unpin>(
 
 async fn answer(
     mut request: Request<Incoming>,
-    routes: Router,
+    routes: Routes,
     seat: Arc<Seat>,
     handoff_slot: Option<HandoffSlot>,
 ) -> Result<Response<Paced>, Infallible> {
@@ -197,7 +209,7 @@ async fn answer(
     if let Some(host) = request.uri().authority().and_then(|host| HeaderValue::from_str(host.as_str()).ok()) {
         request.headers_mut().insert(header::HOST, host);
     }
-    let mut response = TowerToHyperService::new(routes).call(request).await?;
+    let mut response = routes(request.map(axum::body::Body::new)).await;
     let is_in_chunks = version == Version::HTTP_11 && response.size_hint().exact().is_none();
     let handoff_slot = handoff_slot.filter(|_| is_in_chunks && exchange.is_live());
     if handoff_slot.is_some() || exchange.seat.connection_table.is_stopping() {

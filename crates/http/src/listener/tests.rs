@@ -26,7 +26,7 @@ async fn connect_to(connection_table: &Arc<ConnectionTable>, held: &Arc<()>) -> 
         .route("/", get(async move || Bytes::from_owner(Counted(vec![0; ANSWER_BYTES], held.upgrade()))));
     let (near, far) = tokio::io::duplex(1 << 16);
     let (seat, task) = connection_table.admit();
-    task.spawn(converse_in_http2(far, routes, seat));
+    task.spawn(converse_in_http2(far, Arc::new(move |request| route(&routes, request)), seat));
     let mut http = Builder::new(TokioExecutor::new());
     let (sender, connection) =
         http.initial_stream_window_size(1).handshake(TokioIo::new(near)).await.unwrap();

@@ -69,7 +69,7 @@ impl Asked {
         if uri.path() != batch::PATH {
             check_names(&topic, &name)?;
         }
-        if headers::FORK.iter().any(|&name| headers.contains_key(name)) {
+        if headers.keys().any(|name| headers::FORK.contains(&name.as_str())) {
             return Err(Problem::new(StatusCode::NOT_IMPLEMENTED, "forks are not supported"));
         }
         // To ignore it would show every reader what its sender takes for private.
@@ -219,11 +219,21 @@ fn only<'p>(parameters: &'p [(String, String)], name: &str) -> Result<Option<&'p
 
 /// The path is split before it is decoded, and never tidied: `a/../b` is a name like any other.
 fn target(path: &str) -> (Family, Bytes, Bytes) {
+    let (family, topic, channel) = split_path(path);
     let decode = |text| Bytes::from_iter(percent_decode_str(text));
+    let topic = match family {
+        Family::Stream => Bytes::from_static(name::STREAMS.as_bytes()),
+        Family::Topics => decode(topic),
+    };
+    (family, topic, decode(channel))
+}
+
+/// The topic and the channel, as they are written. Both are empty if the path is not a stream's.
+pub fn split_path(path: &str) -> (Family, &str, &str) {
     if let Some(channel) = path.strip_prefix("/v1/stream/") {
-        return (Family::Stream, Bytes::from_static(name::STREAMS.as_bytes()), decode(channel));
+        return (Family::Stream, name::STREAMS, channel);
     }
     let names = path.strip_prefix("/v1/topics/").and_then(|rest| rest.split_once('/'));
     let (topic, channel) = names.unwrap_or_default();
-    (Family::Topics, decode(topic), decode(channel))
+    (Family::Topics, topic, channel)
 }

@@ -65,6 +65,19 @@ pub struct Streams {
 }
 
 impl Streams {
+    pub fn new(config: Arc<Config>, tally: Tally, threads: usize) -> Arc<Streams> {
+        Arc::new(Streams {
+            config: config.clone(),
+            clients: clients::Clients::new(config.clone(), threads),
+            tally,
+            tokens: caller::Tokens::new(config.token_keys.clone()),
+            bodies: body::Bodies::default(),
+            batches: body::Bodies::new(batch::ROOM_BYTES),
+            feeds: Arc::default(),
+            reads: queues::Queues::default(),
+        })
+    }
+
     /// The client for the request's channel.
     fn client(&self, asked: &Asked) -> Result<Client, Problem> {
         self.clients.for_hash(asked.channel_hash())
@@ -76,26 +89,22 @@ impl Streams {
     }
 }
 
-pub fn routes(config: Arc<Config>, tally: Tally, threads: usize) -> Router {
-    let streams = Streams {
-        config: config.clone(),
-        clients: clients::Clients::new(config.clone(), threads),
-        tally,
-        tokens: caller::Tokens::new(config.token_keys.clone()),
-        bodies: body::Bodies::default(),
-        batches: body::Bodies::new(batch::ROOM_BYTES),
-        feeds: Arc::default(),
-        reads: queues::Queues::default(),
-    };
+pub fn routes(streams: Arc<Streams>) -> Router {
     Router::new()
         .route("/v1/batch", any(guard_and_answer))
         .route("/v1/stream/{*channel}", any(guard_and_answer))
         .route("/v1/topics/{topic}/{*channel}", any(guard_and_answer))
-        .with_state(Arc::new(streams))
+        .with_state(streams)
+}
+
+/// Whether the request is a POST that [`routes`] would give to [`guard_and_answer`] for one stream.
+pub fn is_post_to_stream(request: &Request) -> bool {
+    let (_, topic, channel) = asked::split_path(request.uri().path());
+    request.method() == Method::POST && !topic.is_empty() && !channel.is_empty()
 }
 
 /// The guards are calls and not layers, because each layer clones and boxes those within it for every request.
-async fn guard_and_answer(State(streams): State<Arc<Streams>>, request: Request) -> Response {
+pub async fn guard_and_answer(State(streams): State<Arc<Streams>>, request: Request) -> Response {
     if let Err(problem) = access::check_host(&streams.config, request.headers()) {
         return access::confine(problem.into_response());
     }
@@ -104,6 +113,7 @@ async fn guard_and_answer(State(streams): State<Arc<Streams>>, request: Request)
     access::confine(response)
 }
 
+/// All but a plain append is boxed, since each request would otherwise make room for the largest, and copy it.
 async fn answer(streams: &Arc<Streams>, request: Request) -> Result<Response, Problem> {
     let (head, body) = leftovers::clear_away(request).into_parts();
     // What arrives of a body is kept until somebody takes it, and those of other methods are never asked for.
@@ -111,24 +121,24 @@ async fn answer(streams: &Arc<Streams>, request: Request) -> Result<Response, Pr
     let asked = Asked::new(head, streams).await?;
     if let Err(refusal) = admit(streams, &asked) {
         return if asked.method == Method::GET {
-            live::resume(streams, &asked, async { Err(refusal) }).await
+            Box::pin(live::resume(streams, &asked, async { Err(refusal) })).await
         } else {
             Err(refusal)
         };
     }
     if asked.uri.path() == batch::PATH {
-        return batch::append(streams.clone(), asked, body).await;
+        return Box::pin(batch::append(streams.clone(), asked, body)).await;
     }
     if let Some(call) = extensions::call(&asked)? {
         preconditions::allow_only(&asked.headers, &[])?;
-        return extensions::make_call(streams, &asked, call, body).await;
+        return Box::pin(extensions::make_call(streams, &asked, call, body)).await;
     }
     match asked.method {
-        Method::PUT => write::create(streams, &asked, body).await,
+        Method::PUT => Box::pin(write::create(streams, &asked, body)).await,
         Method::POST if asked.flag("streaming")? => Box::pin(upload::append(streams, &asked, body)).await,
         Method::POST => write::append(streams, &asked, body).await,
-        Method::DELETE => write::delete(streams, &asked).await,
-        Method::HEAD => read::head(streams, &asked).await,
+        Method::DELETE => Box::pin(write::delete(streams, &asked)).await,
+        Method::HEAD => Box::pin(read::head(streams, &asked)).await,
         Method::GET => {
             let response = Box::pin(live::resume(streams, &asked, get(streams, &asked))).await?;
             // Many live readers may share one answer, which each would compress by itself.

@@ -86,12 +86,14 @@ pub async fn guard<F: Future<Output = Result<Response, Problem>>>(
 
 /// A form's POST and an image's GET have no preflight, so to hide the answer is not enough: they are not done.
 fn judge(origins: &Origins, has_tokens: bool, headers: &HeaderMap) -> Result<(), &'static str> {
-    let text = |name| headers.get(name).map(|value| value.to_str().unwrap_or(""));
+    // A lookup would parse and hash each of these names, and most requests have few headers.
+    let find = |name: &str| headers.iter().find(|(key, _)| key.as_str() == name);
+    let text = |name| find(name).map(|(_, value)| value.to_str().unwrap_or(""));
     if text("sec-fetch-dest").is_some_and(|purpose| CODE.contains(&purpose)) {
         return Err("a stream can't be loaded as code");
     }
     // Any site can have a browser prefetch a URL, which it then reports as its own doing. A GET can take a hold.
-    if PURPOSE.iter().any(|name| text(*name).is_some_and(|purpose| purpose.contains("prefetch"))) {
+    if PURPOSE.iter().any(|name| text(name).is_some_and(|purpose| purpose.contains("prefetch"))) {
         return Err("a stream can't be prefetched");
     }
     let is_allowed = match text("origin") {

@@ -121,6 +121,10 @@ impl Receipt {
 
 impl IntoResponse for Receipt {
     fn into_response(self) -> Response {
-        (self.headers(), self.verdict).into_response()
+        let (headers, mut response) = (self.headers(), self.verdict.into_response());
+        // To extend the response's own map would lose the room that this one has.
+        let of_verdict = std::mem::replace(response.headers_mut(), headers);
+        response.headers_mut().extend(of_verdict);
+        response
     }
 }

@@ -35,7 +35,7 @@ pub async fn append(client: &Client, channel: &Channel, append: Append) -> Resul
         if !(1..=MAX_OVERTAKEN).contains(&overtaken) || Instant::now() >= deadline {
             return Ok(appended);
         }
-        let growth = growth(client, channel, appended.end.unwrap_or_default(), overtaken);
+        let growth = Box::pin(growth(client, channel, appended.end.unwrap_or_default(), overtaken));
         if let Ok(Err(_)) = tokio::time::timeout_at(deadline, growth).await {
             tokio::time::sleep(PAUSE).await;
         }

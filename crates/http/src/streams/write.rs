@@ -79,7 +79,7 @@ pub async fn append(streams: &Streams, asked: &Asked, body: Body) -> Result<Resp
         if terms.producer.is_none() && streams.has_quota(&asked.caller, asked.topic()) {
             return Err(parts::refusal("a subject with a quota needs a producer's headers for that"));
         }
-        if parts::has_lower_limit(&client, asked.topic()).await? {
+        if Box::pin(parts::has_lower_limit(&client, asked.topic())).await? {
             return Err(parts::refusal("the topic has lowered its limit on a message"));
         }
         Box::pin(parts::append(streams, asked, &channel, &mut body, terms)).await
@@ -111,7 +111,7 @@ async fn append_whole(
     let client = &streams.client(asked)?;
     let append = Traced::new(&asked.headers, body, uploaded_bytes, append);
     Ok(match waits_for_pace {
-        true => pace::append(streams, &asked.caller, client, channel, append).await?,
+        true => Box::pin(pace::append(streams, &asked.caller, client, channel, append)).await?,
         false => append.make(client, channel).await?,
     })
 }
