@@ -38,7 +38,7 @@ await client.close();
 def time_commands(program: str, count: int) -> dict[str, float]:
     chunk = '{"type":"text-delta","id":"msg_01XFDUDYJgAACzvnptvVoYEL","delta":" %s %d"}\n'
     lines, found = "".join(chunk % (os.urandom(5).hex(), number) for number in range(count)).encode(), {}
-    for command, *flags in (["send", "--lines"], ["consume", "-n", str(count)], ["read"]):
+    for command, *flags in (["send", "--lines"], ["consume", "--raw", "-n", str(count)], ["read", "--raw"]):
         with tempfile.TemporaryFile() as given, tempfile.TemporaryFile() as printed:
             given.write(lines)
             given.seek(0)

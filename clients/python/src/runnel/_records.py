@@ -348,6 +348,10 @@ def dispatch(batch: bytes, to: Events) -> None:
             _, life, seq, time, round, body, headers = _unpack_from_item(batch, at)
             at += 41
             to.on_item(life, seq, time, round, batch[at : (at := at + body)], batch[at : (at := at + headers)])
+        elif tag == 35:
+            _, tail, life, seq, time, generation, body, headers = _unpack_from_tail_message(batch, at)
+            at += 49
+            to.on_tail_message(tail, life, seq, time, generation, batch[at : (at := at + body)], batch[at : (at := at + headers)])
         elif tag == 3:
             _, connection, data = _unpack_from_write(batch, at)
             at += 13
@@ -470,10 +474,6 @@ def dispatch(batch: bytes, to: Events) -> None:
             _, writer, count = _unpack_from_stored(batch, at)
             at += 17
             to.on_stored(writer, count)
-        elif tag == 35:
-            _, tail, life, seq, time, generation, body, headers = _unpack_from_tail_message(batch, at)
-            at += 49
-            to.on_tail_message(tail, life, seq, time, generation, batch[at : (at := at + body)], batch[at : (at := at + headers)])
         elif tag == 36:
             _, tail = _unpack_from_tail_paused(batch, at)
             at += 9

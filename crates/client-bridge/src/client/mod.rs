@@ -38,6 +38,9 @@ pub(crate) struct Client {
     alarm: Option<Instant>,
     timeout: Duration,
     lingers: bool,
+    /// The events of replays' pages. They follow the next `Flush`, so that the call for the page ahead is on its way while
+    /// the host is busy with them.
+    replayed: Vec<u8>,
     /// Whether something in the present batch must leave with the next `Flush`, although the machine would let it wait.
     is_hurried: bool,
     /// `Closed` waits for the end of the batch, so that every call and hold has ended before it.
@@ -120,6 +123,7 @@ impl Client {
             alarm: None,
             timeout: span(timeout),
             lingers,
+            replayed: Vec::new(),
             is_hurried: false,
             has_just_closed: false,
             sockets: Sockets::default(),
@@ -251,6 +255,7 @@ impl Client {
                 self.hurry(events);
                 self.run_turns(events);
                 self.sockets.flush(&mut self.machine, events);
+                events.extend(std::mem::take(&mut self.replayed));
             }
             Command::Wake => {
                 self.alarm = None;
@@ -292,7 +297,7 @@ impl Client {
             self.record_stop(events);
             Event::Closed { error: &self.machine.closed_by().encode_to_vec() }.write(events);
         }
-        if self.sockets.wants_flush() {
+        if self.sockets.wants_flush() || !self.replayed.is_empty() {
             Event::FlushWanted.write(events);
         }
         // An alarm that has become too early is left to ring, which is cheaper than moving it each time.

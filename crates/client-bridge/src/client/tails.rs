@@ -69,20 +69,23 @@ impl Client {
                 TailEvent::Finished => break Vec::new(),
                 TailEvent::Failed(failure) => break failure.error().encode_to_vec(),
             };
+            let mut replay = self.tails.get_mut(&id).and_then(Option::as_mut);
+            if let Some((replay, recorder)) = replay.as_mut().zip(self.recorder.as_mut()) {
+                replay.record(recorder, self.now, id, &page, events);
+            }
+            let start = events.len();
             for wire::Message { position, time, body, headers } in &page.messages {
                 let Position { life, seq } = position.unwrap_or_default();
                 let (time, generation, headers) =
                     (*time, page.generation, &translate::encode_headers(headers));
                 Event::TailMessage { tail, life, seq, time, generation, body, headers }.write(events);
             }
-            if let Some(Some(replay)) = self.tails.get_mut(&id) {
-                if let Some(recorder) = &mut self.recorder {
-                    replay.record(recorder, self.now, id, &page, events);
-                }
-                if self.machine.continue_tail(self.now, id) {
-                    replay.is_paused = true;
-                    return Event::TailPaused { tail }.write(events);
-                }
+            if let Some(replay) = replay
+                && self.machine.continue_tail(self.now, id)
+            {
+                replay.is_paused = true;
+                Event::TailPaused { tail }.write(events);
+                return self.replayed.extend(events.drain(start..));
             }
             if page.is_abandoned() {
                 let why = "the channel was abandoned, and may be incomplete";

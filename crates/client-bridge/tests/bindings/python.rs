@@ -6,7 +6,7 @@ use runnel_client_bridge::{Command, Event, Layout, Type};
 use crate::{NOTICE, is_tail, size};
 
 /// Python compares a tag with one after another, so these come right behind the first.
-const FREQUENT_EVENTS: [&str; 3] = ["Done", "Message", "Item"];
+const FREQUENT_EVENTS: [&str; 4] = ["Done", "Message", "Item", "TailMessage"];
 
 pub fn generate() -> Vec<String> {
     let mut lines =
