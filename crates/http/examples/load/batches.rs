@@ -76,7 +76,10 @@ impl Batches {
             }
             loop {
                 let began = load.now();
-                let answer = load.request_at("POST /v1/batch", writer, &text).await.expect("no node answers");
+                let answer = load
+                    .request_at(&load.pool, "POST /v1/batch", writer, &text)
+                    .await
+                    .expect("no node answers");
                 load.requests.lock().unwrap().add(load.now() - began, &answer.server_timing);
                 let Answer { failed, outcomes } = serde_json::from_slice(&answer.body).unwrap();
                 if failed > 0 {

@@ -5,6 +5,7 @@
 //! With `WRITERS` in the environment they go in [batches], and with `PRODUCERS=0` those name no producers.
 
 mod batches;
+mod lanes;
 mod times;
 
 use std::collections::HashSet;
@@ -18,6 +19,7 @@ use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 
 use batches::Batches;
+use lanes::Lane;
 use times::{Requests, Totals};
 
 const BODY: usize = 256;
@@ -30,16 +32,28 @@ struct Load {
     /// How many messages have been put in batches for each stream.
     sent: Vec<AtomicU64>,
     ports: Vec<u16>,
-    idle: Vec<Mutex<Vec<Connection>>>,
+    /// For all requests but single appends, which have [lanes](Lane).
+    pool: Pool,
     /// The node that last answered for each stream. A redirect updates it.
     route: Vec<AtomicU16>,
-    slots: Semaphore,
     epoch: Instant,
     acked: Vec<AtomicU64>,
     delivered: Vec<AtomicU64>,
     retries: AtomicU64,
     last_error: Mutex<String>,
     requests: Mutex<Requests>,
+}
+
+/// The idle connections to each node, and the requests that may still begin.
+struct Pool {
+    idle: Vec<Mutex<Vec<Connection>>>,
+    slots: Semaphore,
+}
+
+impl Pool {
+    fn new(nodes: usize, slots: usize) -> Pool {
+        Pool { idle: (0..nodes).map(|_| Mutex::default()).collect(), slots: Semaphore::new(slots) }
+    }
 }
 
 #[derive(Default)]
@@ -109,8 +123,8 @@ impl Load {
         self.epoch.elapsed().as_nanos() as u64
     }
 
-    async fn exchange(&self, node: usize, request: &[u8]) -> Result<Answer> {
-        let pooled = self.idle[node].lock().unwrap().pop();
+    async fn exchange(&self, pool: &Pool, node: usize, request: &[u8]) -> Result<Answer> {
+        let pooled = pool.idle[node].lock().unwrap().pop();
         let mut connection = match pooled {
             Some(connection) => connection,
             None => connect(self.ports[node]).await?,
@@ -123,7 +137,7 @@ impl Load {
             answer.body.resize(answer.length, 0);
             connection.read_exact(&mut answer.body).await?;
         }
-        self.idle[node].lock().unwrap().push(connection);
+        pool.idle[node].lock().unwrap().push(connection);
         Ok(answer)
     }
 
@@ -137,12 +151,12 @@ impl Load {
     }
 
     async fn request(&self, method: &str, stream: usize, query: &str, body: &[u8]) -> Option<Answer> {
-        self.request_at(&format!("{method} {}/s{stream}{query}", self.prefix), stream, body).await
+        self.request_at(&self.pool, &format!("{method} {}/s{stream}{query}", self.prefix), stream, body).await
     }
 
     /// Tries for up to 20 s, following redirects and moving to the next node after a failure.
-    async fn request_at(&self, route: &str, stream: usize, body: &[u8]) -> Option<Answer> {
-        let _slot = self.slots.acquire().await.unwrap();
+    async fn request_at(&self, pool: &Pool, route: &str, stream: usize, body: &[u8]) -> Option<Answer> {
+        let _slot = pool.slots.acquire().await.unwrap();
         let content_type = if self.batches.is_some() { "application/json" } else { "text/plain" };
         let mut request = format!(
             "{route} HTTP/1.1\r\nHost: 127.0.0.1\r\nContent-Type: {content_type}\r\nContent-Length: {}\r\n\r\n",
@@ -152,7 +166,8 @@ impl Load {
         let began = Instant::now();
         for attempt in 0.. {
             let node = self.route[stream].load(Relaxed) as usize;
-            let outcome = tokio::time::timeout(Duration::from_secs(10), self.exchange(node, &request)).await;
+            let outcome =
+                tokio::time::timeout(Duration::from_secs(10), self.exchange(pool, node, &request)).await;
             match outcome.unwrap_or_else(|late| Err(Error::other(late))) {
                 Ok(answer) if answer.status < 300 => return Some(answer),
                 Ok(answer) if answer.status == 307 => self.reroute(stream, node, &answer.location),
@@ -162,7 +177,7 @@ impl Load {
                             format!("{} {:.150}", answer.status, String::from_utf8_lossy(&answer.body))
                         }
                         Err(error) => {
-                            self.idle[node].lock().unwrap().clear();
+                            pool.idle[node].lock().unwrap().clear();
                             error.to_string()
                         }
                     };
@@ -259,10 +274,9 @@ async fn main() {
         batches,
         sent: (0..streams).map(|_| AtomicU64::new(0)).collect(),
         prefix: args[0].clone(),
-        idle: ports.iter().map(|_| Mutex::default()).collect(),
+        pool: Pool::new(ports.len(), IN_FLIGHT),
         route: (0..streams).map(|stream| AtomicU16::new((stream % ports.len()) as u16)).collect(),
         ports,
-        slots: Semaphore::new(IN_FLIGHT),
         epoch: Instant::now(),
         acked: zeros(),
         delivered: zeros(),
@@ -299,7 +313,7 @@ async fn main() {
         std::process::exit(1);
     }));
 
-    let mut first = 0;
+    let (lanes, mut first) = (Lane::all(load.ports.len()), 0);
     for rate in rates {
         let range = first..first + rate * seconds;
         let totals_before = Totals::read(&pids).await;
@@ -308,35 +322,25 @@ async fn main() {
         let before = (cpu_seconds(pids.lines()), cpu_seconds(["self"].into_iter()));
         let pending = Arc::new(());
         println!("begin {rate}");
-        let lags = tokio::task::block_in_place(|| {
-            if let Some(batches) = batches {
-                for writer in 0..batches.writers {
-                    let (write, pending) =
-                        (batches.write(load.clone(), writer, range.clone(), due), pending.clone());
-                    tokio::spawn(async move {
-                        write.await;
-                        drop(pending);
-                    });
-                }
-                std::thread::sleep(Duration::from_secs(seconds as u64));
-                return Vec::new();
+        let mut lags = Vec::new();
+        if let Some(batches) = batches {
+            for writer in 0..batches.writers {
+                let (write, pending) =
+                    (batches.write(load.clone(), writer, range.clone(), due), pending.clone());
+                tokio::spawn(async move {
+                    write.await;
+                    drop(pending);
+                });
             }
-            range
-                .clone()
-                .map(|id| {
-                    std::thread::sleep(Duration::from_nanos(due(id).saturating_sub(load.now())));
-                    let lag = load.now().saturating_sub(due(id));
-                    let (load, pending) = (load.clone(), pending.clone());
-                    tokio::spawn(async move {
-                        if load.request("POST", id % streams, "", &body(id, BODY)).await.is_some() {
-                            load.acked[id].store(load.now(), Relaxed);
-                        }
-                        drop(pending);
-                    });
-                    lag
-                })
-                .collect::<Vec<_>>()
-        });
+            tokio::time::sleep(Duration::from_secs(seconds as u64)).await;
+        } else {
+            let offers = lanes.iter().enumerate().map(|(index, lane)| {
+                lane.offer(load.clone(), range.clone().skip(index).step_by(lanes.len()), due, pending.clone())
+            });
+            for offer in Vec::from_iter(offers) {
+                lags.extend(offer.await.unwrap());
+            }
+        }
         let elapsed = (load.now() - start) as f64 / 1e9;
         let (servers, own) =
             (cpu_seconds(pids.lines()) - before.0, cpu_seconds(["self"].into_iter()) - before.1);
