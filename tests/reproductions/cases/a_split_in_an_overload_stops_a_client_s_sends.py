@@ -21,7 +21,8 @@ import runnel
 
 IS_CONTROL = bool(os.environ.get("CONTROL"))
 ROUNDS, IDLE, JUDGED = 8, 12, 20
-ROW = b"x" * (256 << 10)
+# A node has messages of over 64 KiB wait for its log, so those overload nothing.
+ROW = b"x" * (32 << 10)
 logging.disable(logging.CRITICAL)
 
 

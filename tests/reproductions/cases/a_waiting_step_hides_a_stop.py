@@ -26,13 +26,13 @@ async def answer(turn):
         seen["mailed"] = time.time()
 
     async def look_up():
-        await asyncio.sleep(0.5)
-        return "found"
-
-    try:
         # This is paid off in 25 s.
         await turn.step("fetch", lambda: "x" * 400_000)
-        await asyncio.gather(turn.step("mail", send_mail), turn.step("look-up", look_up))
+        await turn.step("look-up", lambda: "found")
+        seen["recorded"] = time.time()
+
+    try:
+        await asyncio.gather(turn.step("mail", send_mail), look_up())
         yield "done"
     finally:
         seen.setdefault("ended", time.time())
@@ -49,6 +49,7 @@ async def main():
         await turns.send("c", "mail the report")
         await asyncio.sleep(2)
         require("began" in seen, "The tool did not begin.")
+        require("recorded" not in seen or os.environ.get("CONTROL"), "The quota held up no record.")
         say("The stop gave", await turns.stop("c"))
         stopped = time.time()
         while "ended" not in seen and time.time() < stopped + 40:
