@@ -12,7 +12,7 @@ import time
 from dataclasses import dataclass, replace
 from pathlib import Path
 
-from suites import CORES, PREPARATIONS, SUITES, Step
+from suites import PREPARATIONS, SUITES, USABLE_CORES, Step
 
 TARGET = Path(os.environ.get("CARGO_TARGET_DIR", "target")).resolve()
 FAILURE_LINES = 200
@@ -166,7 +166,7 @@ def main() -> None:
     os.environ["RUNNEL"] = str(TARGET / "debug/runnel")
     os.environ["PATH"] += f":/usr/sbin:/sbin:{TARGET}/tools/usr/bin"
     steps = with_preparations([it for it in SUITES if it.name in chosen])
-    run_and_report(Run(steps, CORES, TARGET / "test-logs"))
+    run_and_report(Run(steps, USABLE_CORES, TARGET / "test-logs"))
 
 
 if __name__ == "__main__":

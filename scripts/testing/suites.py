@@ -1,11 +1,19 @@
 """What `scripts/test` runs. Journal entry 1300 has the measurements behind the numbers."""
 
 import os
+import shutil
 import sys
+import tempfile
 from dataclasses import dataclass
 
 IS_LINUX = sys.platform == "linux"
 CORES = len(os.sched_getaffinity(0)) if sys.platform == "linux" else os.cpu_count() or 1
+# Each node under test reserves room on the disk, and refuses sends once that is nearly full.
+# So a small disk runs fewer clusters at once.
+BUILD_BYTES = 10 << 30
+BYTES_PER_CORE = 700 << 20
+FREE_BYTES = shutil.disk_usage(tempfile.gettempdir()).free
+USABLE_CORES = min(CORES, max(2, (FREE_BYTES - BUILD_BYTES) // BYTES_PER_CORE))
 
 
 @dataclass(frozen=True)
@@ -39,8 +47,8 @@ def computing(name: str, command: str, *needs: str, after: tuple[str, ...] = ())
 
 
 # How many tests of a suite run at once, each with its own cluster.
-MANY = max(1, min(CORES // 2, 16))
-SOME = max(1, min(CORES // 4, 8))
+MANY = max(1, min(USABLE_CORES // 2, 16))
+SOME = max(1, min(USABLE_CORES // 4, 8))
 # On Linux, fault tests drop packets, mount small disks and move a node's clock, in namespaces of their own.
 NAMESPACES = ("ip", "nft", "unshare", "libfaketime") if IS_LINUX else ()
 # Every command names the whole workspace, since fewer packages would be built anew with other features.
