@@ -417,3 +417,4 @@ When you add an entry, add one line for it to the list where it belongs.
 - [4383](4383-three-faults-of-leaps.md) A leader logs a leap that goes further, and neither a long cut nor a reboot keeps a false leap from being refuted.
 - [4384](4384-a-short-disk-checkpoints-early.md) A checkpoint is due before its log would make the disk nearly full.
 - [4385](4385-a-gateway-s-proof-would-close-nothing.md) No secret of a gateway keeps the holder of a node's key from reading without a line.
+- [4470](4470-every-figure-up-to-ced57a0c.md) The page of figures as it was before it became one table of one commit.

@@ -129,7 +129,7 @@ pub struct Settings {
     #[arg(long, env = "RUNNEL_LOG_FORMAT", value_name = "FORMAT")]
     pub log_format: Option<LogFormat>,
     // This gains encryption, and lets nodes prove who they are. The gain was not measured. The cost was
-    // within the noise in journal 120, and 9 to 18% more CPU in docs/performance.md. It is off because it
+    // within the noise in journal 120, and 9 to 18% more CPU in journal 4470. It is off because it
     // needs certificates that only the operator can supply. Turn it on for every node that listens beyond
     // loopback.
     /// Speak only TLS, with the folder that `runnel certs` has made for this node
@@ -148,7 +148,7 @@ pub struct Settings {
     #[arg(long, env = "RUNNEL_TLS_NODE_NAME", value_name = "NAME", help_heading = "Security")]
     pub tls_node_name: Option<String>,
     // This lets a cluster span machines without certificates or keys. It saves the 9 to 18% of CPU that TLS
-    // costs in docs/performance.md, and the saving on tokens was not measured. It is off because anyone who
+    // costs in journal 4470, and the saving on tokens was not measured. It is off because anyone who
     // reaches the port can then read, delete or pose as a node. Turn it on only in a network where you trust
     // every machine. No journal entry is about this flag: 120 has the cost of TLS, and 160 an attack on such
     // nodes.

@@ -38,7 +38,7 @@ pub struct Scenario {
     pub auto_split: Option<bool>,
     /// A cluster of the run's own speaks TLS.
     #[serde(default)]
-    /// That shows what TLS costs: 9 to 18% more CPU in docs/performance.md, and less than the noise in
+    /// That shows what TLS costs: 9 to 18% more CPU in journal 4470, and less than the noise in
     /// journal 120. It is off because the targets are for plain runs. Turn it on to measure a secured
     /// cluster.
     pub tls: bool,
