@@ -32,6 +32,9 @@ pub const LONGEST_ROUND_TRIP: Duration = millis(1_500);
 /// The election timeout while heartbeats are punctual. It covers a heartbeat's period, and then an iteration of the
 /// engine in overload, which can take 150 ms.
 pub const SHORTEST_SILENCE: Duration = millis(280);
+/// The election timeout beside a leader whose entries have been coming without a gap. The entries may end at any
+/// moment, so it still covers a heartbeat's period.
+pub const STREAM_SILENCE: Duration = millis(150);
 /// The longest election timeout on a quick link. A node that has been silent this long is taken to be down.
 pub const SILENCE: Duration = millis(800);
 /// A leader that has not heard from a majority for this long, and for what slow links add, steps down.

@@ -56,7 +56,7 @@ impl Node {
             Some(Kind::ClusterDiff(diff)) => self.diff_arrived(&diff),
             _ if !self.view.health.serving => {}
             Some(Kind::Alive(_)) if !self.heeds(from) => {}
-            Some(Kind::Alive(_)) => _ = self.workers.local_mut().replicated_at.insert(from, self.now),
+            Some(Kind::Alive(_)) => self.workers.local_mut().note_alive(from, self.now),
             Some(Kind::Wanted(copies) | Kind::Found(copies)) if !self.is_after_last_salvage(&copies) => {}
             Some(Kind::Wanted(wanted))
                 if let Some(parent) = self.ancestor_with_messages(ShardId(wanted.shard)) =>
@@ -182,7 +182,8 @@ impl Node {
         }
         let floor = &mut self.view.timeout_floor;
         if take(&mut peer.is_suspected) && is_same_process {
-            floor.learn_from_mistake(now - peer.heard_at.unwrap_or(now), now);
+            let gap = now - peer.heard_at.unwrap_or(now);
+            floor.learn_from_mistake(gap.min(self.workers.local().signs_of_life(from).longest_gap(now)), now);
         }
         floor.adopt(
             Duration::from_millis(heartbeat.timeout_floor_millis.into()),

@@ -163,7 +163,7 @@ impl Worker {
             return;
         }
         if matches!(kind, Kind::Alive(_)) && state.briefing.heeded_peers.contains(&from) {
-            self.local.replicated_at.insert(from, state.now);
+            self.local.note_alive(from, state.now);
             return;
         }
         let needs_node = !state.briefing.heeded_peers.contains(&from)
@@ -514,7 +514,7 @@ mod tests {
         let ((mut worker, view), now) = (briefed(LogTime::MAX), Instant::from_millis(300));
         worker.set_time(now, WALL + 300, &view);
         worker.route_peer(PEER, Item { kind: Some(Kind::Alive(Default::default())) });
-        assert_eq!((worker.local.replicated_at.get(&PEER), worker.wants_control()), (Some(&now), false));
+        assert_eq!((worker.local.signs_of_life(PEER).last_at, worker.wants_control()), (now, false));
     }
 
     #[test]

@@ -37,7 +37,7 @@ impl Worker {
         let (shards, mut cx) = self.split(view, now);
         match kind {
             Kind::Raft(message) => {
-                cx.local.replicated_at.insert(from, now);
+                cx.local.note_alive(from, now);
                 if let Some(replica) = shards.touch(ShardId(message.shard)) {
                     replica.receive(message, &mut cx);
                 }

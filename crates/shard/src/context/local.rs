@@ -11,6 +11,7 @@ use runnel_model::time::Instant;
 use runnel_proto::wire::{Timing, Timings};
 use runnel_proto::{NodeId, ShardId};
 
+use super::SignsOfLife;
 use super::{Clients, Jobs, Lane, Purpose, ReadPace};
 
 /// The urgent lane's burst covers the messages that were in flight when a busy leader failed.
@@ -25,8 +26,8 @@ pub struct Local {
     pub urgent_lane: Lane<(ShardId, SessionId)>,
     /// Sessions that wait to be invited to reattach idle holds.
     pub background_lane: Lane<(ShardId, SessionId)>,
-    /// When each node's last Raft message arrived, for any of the worker's shards.
-    pub replicated_at: Map<NodeId, Instant>,
+    /// When each node's Raft messages have arrived, for any of the worker's shards.
+    signs_of_life: Map<NodeId, SignsOfLife>,
     /// What the wall clock has shown this worker since the node last read it, or 0.
     pub wall: LogTime,
     pub jobs: Jobs,
@@ -42,7 +43,7 @@ impl Local {
             clients: Clients::new(config.connection_bytes, config.shared_floor, seed),
             urgent_lane: Lane::new(URGENT_BURST),
             background_lane: Lane::new(BACKGROUND_BURST),
-            replicated_at: Map::default(),
+            signs_of_life: Map::default(),
             jobs: Jobs::default(),
             read_pace: ReadPace::default(),
             wall: 0,
@@ -58,7 +59,7 @@ impl Local {
             clients: self.clients.for_worker(worker),
             urgent_lane: self.urgent_lane.for_worker(),
             background_lane: self.background_lane.for_worker(),
-            replicated_at: self.replicated_at.clone(),
+            signs_of_life: self.signs_of_life.clone(),
             jobs: self.jobs.for_worker(),
             read_pace: self.read_pace.clone(),
             wall: 0,
@@ -116,10 +117,17 @@ impl Local {
 
     /// Takes another worker's evidence that peers are alive.
     pub fn learn_of_peers(&mut self, other: &Local) {
-        for (&node, &at) in &other.replicated_at {
-            let known = self.replicated_at.entry(node).or_default();
-            *known = at.max(*known);
+        for (&node, signs) in &other.signs_of_life {
+            self.note_alive(node, signs.last_at);
         }
+    }
+
+    pub fn note_alive(&mut self, node: NodeId, at: Instant) {
+        self.signs_of_life.entry(node).or_default().record(at);
+    }
+
+    pub fn signs_of_life(&self, node: NodeId) -> SignsOfLife {
+        self.signs_of_life.get(&node).copied().unwrap_or_default()
     }
 
     /// The next number of the seeded sequence (SplitMix64).

@@ -51,7 +51,7 @@ pub use read_pace::{Deadline, ReadPace};
 pub use relay::Relay;
 pub use room::DiskRoom;
 pub use shared::Shared;
-pub use timing::{Extremes, SyncTimes};
+pub use timing::{Extremes, SignsOfLife, SyncTimes, election_timeout};
 pub use view::{Load, NodeView, RestampProgress};
 
 use runnel_cluster::peer::Kind;

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use runnel_model::config::{HEARTBEAT, LONGEST_ROUND_TRIP, SHORTEST_SILENCE, SILENCE};
+use runnel_model::config::{HEARTBEAT, LONGEST_ROUND_TRIP, SHORTEST_SILENCE, SILENCE, STREAM_SILENCE};
 use runnel_model::time::Instant;
 
 /// A late heartbeat lengthens the election timeout for between one and two of these periods.
@@ -31,7 +31,7 @@ impl Extremes {
 }
 
 /// The extremes of the samples in the present period and in the one before it.
-#[derive(Default)]
+#[derive(Clone, Copy, Default)]
 struct Window {
     present: Option<Extremes>,
     previous: Option<Extremes>,
@@ -50,6 +50,10 @@ impl Window {
     fn extremes(&self) -> Option<Extremes> {
         Some(self.present?.merge(self.previous))
     }
+
+    fn longest(&self) -> Duration {
+        self.extremes().map_or(Duration::ZERO, |it| it.longest)
+    }
 }
 
 /// How late one node has recently been: a peer with its heartbeats, or this node with its own timers.
@@ -66,11 +70,45 @@ impl Lateness {
         }
     }
 
-    /// How long a silence must last to mean a failure: twice the longest recent gap between two heartbeats.
-    pub fn timeout(&self) -> Duration {
-        let lateness = self.0.extremes().map_or(Duration::ZERO, |extremes| extremes.longest);
-        (2 * (HEARTBEAT + lateness)).clamp(SHORTEST_SILENCE, SILENCE)
+    pub fn longest(&self) -> Duration {
+        self.0.longest()
     }
+}
+
+/// When one node has shown that it lives, other than by heartbeats. A busy one does so every few milliseconds.
+#[derive(Clone, Copy, Default)]
+pub struct SignsOfLife {
+    pub last_at: Instant,
+    gaps: Window,
+}
+
+impl SignsOfLife {
+    pub fn record(&mut self, at: Instant) {
+        if at > self.last_at {
+            // Nothing is known of the time before the first.
+            let gap = if self.last_at == Instant::ZERO { SILENCE } else { at - self.last_at };
+            self.gaps.record(gap, at, LATENESS_PERIOD);
+            self.last_at = at;
+        }
+    }
+
+    /// The longest recent gap, of which the last has lasted `until` then.
+    pub fn longest_gap(&self, until: Instant) -> Duration {
+        if self.last_at == Instant::ZERO {
+            SILENCE
+        } else {
+            self.gaps.longest().max(until.since(self.last_at))
+        }
+    }
+}
+
+/// How long a node's silence must last to mean a failure, given the longest recent [`Lateness`] and gap in its [`SignsOfLife`].
+///
+/// It is twice the longest gap between two heartbeats. But heartbeats miss most short stalls, and so need a wide margin. Signs of
+/// life without a gap miss none, so they need only one heartbeat's period and twice the longest stall.
+pub fn election_timeout(lateness: Duration, gap: Duration) -> Duration {
+    let by_heartbeats = (2 * (HEARTBEAT + lateness)).clamp(SHORTEST_SILENCE, SILENCE);
+    by_heartbeats.min((HEARTBEAT + 2 * gap.max(lateness)).max(STREAM_SILENCE))
 }
 
 /// A longer election timeout, which the whole cluster uses for an hour after a healthy leader was taken for dead.
@@ -122,7 +160,7 @@ impl SyncTimes {
     }
 
     pub fn longest(&self) -> Duration {
-        self.0.extremes().map_or(Duration::ZERO, |it| it.longest)
+        self.0.longest()
     }
 }
 
@@ -164,7 +202,7 @@ mod tests {
             let due = now + HEARTBEAT;
             now = due + Duration::from_millis(late_ms);
             lateness.record(due, now);
-            lateness.timeout()
+            election_timeout(lateness.longest(), SILENCE)
         };
         assert_eq!(timeout_after(5), SHORTEST_SILENCE);
         assert_eq!(timeout_after(5_000), SHORTEST_SILENCE, "an outage is not timing");

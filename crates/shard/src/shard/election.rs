@@ -2,7 +2,7 @@
 //!
 //! A broken connection, or a heartbeat in which the leader no longer claims the shard, is acted on at
 //! once. Silence is given longer, since a busy machine is silent too. How much longer depends on how late
-//! the leader's heartbeats, and this node's own timers, have recently been. Either way a campaign begins
+//! the leader's heartbeats and entries, and this node's own timers, have recently been. Either way a campaign begins
 //! with pre-votes, which the other follower grants only once it has given up as well.
 
 use std::time::Duration;
@@ -17,7 +17,7 @@ use runnel_model::time::Instant;
 use runnel_proto::NodeId;
 
 use super::Shard;
-use crate::context::{Context, NodeEvent, Peer, ReadContext};
+use crate::context::{Context, NodeEvent, Peer, ReadContext, election_timeout};
 
 /// Each replica further down the shard's list of nodes waits this much longer, so that votes don't split.
 const STAGGER: Duration = Duration::from_millis(50);
@@ -208,8 +208,10 @@ impl Shard {
             return Some(latest);
         };
         // Other shards' traffic shows that the leader's node is alive, though not that it still leads this shard.
-        let alive_at = heard_at.max(cx.local.replicated_at.get(node).copied().unwrap_or_default());
-        let timeout = peer.lateness.timeout().max(cx.view.lateness.timeout());
+        let signs = cx.local.signs_of_life(*node);
+        let alive_at = heard_at.max(signs.last_at);
+        let lateness = peer.lateness.longest().max(cx.view.lateness.longest());
+        let timeout = election_timeout(lateness, signs.longest_gap(alive_at));
         let on_a_quick_link = latest.min(alive_at + timeout.max(cx.view.timeout_floor.timeout(cx.now)));
         Some(on_a_quick_link + peer.round_trips.slow_link_allowance())
     }

@@ -43,6 +43,7 @@ mod slow_disks;
 mod slow_links;
 mod sorting;
 mod splits;
+mod steady_leaders;
 mod streams;
 mod surges;
 mod syncs;
