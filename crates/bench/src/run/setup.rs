@@ -108,7 +108,9 @@ fn access(scenario: &Scenario, cluster: Option<&LocalCluster>, own_tls: Option<T
     let Some(cluster) = cluster.filter(|_| scenario.access_tokens) else {
         return Ok(Access { tls: own_tls, tokens: vec![] });
     };
-    let token = |agent| cluster.token(&format!("agent-{agent}"), &[Action::Send, Action::Consume]);
+    // In some scenarios, agents also make an operator's calls.
+    let actions = [Action::Send, Action::Consume, Action::Admin];
+    let token = |agent| cluster.token(&format!("agent-{agent}"), &actions);
     Ok(Access {
         tls: Some(Tls::with_authority(cluster.certificates().join("ca.pem"))?),
         tokens: (0..scenario.agents).filter_map(token).collect(),
