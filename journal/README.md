@@ -418,3 +418,4 @@ When you add an entry, add one line for it to the list where it belongs.
 - [4384](4384-a-short-disk-checkpoints-early.md) A checkpoint is due before its log would make the disk nearly full.
 - [4385](4385-a-gateway-s-proof-would-close-nothing.md) No secret of a gateway keeps the holder of a node's key from reading without a line.
 - [4470](4470-every-figure-up-to-ced57a0c.md) The page of figures as it was before it became one table of one commit.
+- [4340](4340-a-steady-leader-is-given-up-sooner.md) A leader whose entries had no gap is given up after 150 ms, which keeps a zone's loss out of the worst window's p99.
