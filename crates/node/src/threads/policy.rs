@@ -6,6 +6,9 @@
 //!
 //! Being busy does not show that workers are too few, since those with time to spare make smaller batches. So busy workers
 //! get another only while many cores are idle, or when their steps grow long.
+//!
+//! Input that comes in bulk leaves the mean step short and the workers idle in between, while most messages wait for a long
+//! step. So workers are also too few when they are *late*, which means that much of their time goes to long steps (journal 4360).
 
 use std::time::Duration;
 
@@ -19,7 +22,14 @@ const SPARE: f64 = 1.0 / 3.0;
 /// A third worker needs more, because it ends the roles of the first two.
 const SPARE_FOR_THIRD: f64 = 0.5;
 /// Workers whose steps take this long on average are falling behind. A message waits for about nine steps.
-const LONG_STEP: Duration = Duration::from_millis(3);
+pub const LONG_STEP: Duration = Duration::from_millis(3);
+/// Workers that spend this share of their time in long steps are late, unless they are less busy than [`BUSY_WHEN_LATE`].
+const LATE: f64 = 0.3;
+const BUSY_WHEN_LATE: f64 = 0.6;
+/// Late workers get more once their shares add up to this in consecutive reviews. That takes two, or one if they are very late.
+const LATENESS_TO_GROW: f64 = 2.0 * LATE;
+/// Late workers become so many at once while cores are spare, since a backlog grows during each further review.
+const FEWEST_WHEN_LATE: usize = 4;
 /// Beyond this share of time in which workers wait for a core, none is added.
 const CROWDED: f64 = 0.12;
 /// Without spare cores, one of three or more workers is removed beyond this share unless they are behind, and none is added
@@ -58,6 +68,8 @@ pub struct Load {
     pub workers: usize,
     /// The sum of the shares of their time that they spent in steps.
     pub busy: f64,
+    /// The same sum for their long steps.
+    pub late: f64,
     /// The mean share of their time for which they waited for a core.
     pub waiting: f64,
     /// The mean length of their steps.
@@ -70,6 +82,8 @@ pub struct Load {
 pub struct Policy {
     too_few_for: u32,
     too_many_for: u32,
+    /// The sum of the mean shares of long steps, over the latest reviews in which the workers were late.
+    lateness: f64,
     /// The most workers that were needed in those reviews.
     needed: usize,
     /// The moving average of [`Load::waiting`].
@@ -79,7 +93,7 @@ pub struct Policy {
 impl Load {
     /// Whether there is nothing to balance, and no worker is about to be added.
     pub fn is_light(&self) -> bool {
-        self.workers == 1 && self.busy <= grow_above(1)
+        self.workers == 1 && self.busy <= grow_above(1) && !self.is_late()
     }
 
     fn mean(&self) -> f64 {
@@ -90,6 +104,24 @@ impl Load {
         self.step >= LONG_STEP
     }
 
+    fn has_cores(&self) -> bool {
+        self.waiting <= CROWDED
+    }
+
+    fn is_late(&self) -> bool {
+        self.late / self.workers as f64 >= LATE && self.mean() > BUSY_WHEN_LATE
+    }
+
+    /// Whether another worker would find a core, even if few are idle.
+    fn has_core_for_late(&self, usual_waiting: f64) -> bool {
+        self.has_cores() && (self.workers < FEWEST_WHEN_LATE || usual_waiting <= TIGHT / 2.0)
+    }
+
+    /// Whether so many workers could take over without being too busy or late.
+    fn fits(&self, workers: usize) -> bool {
+        self.busy / workers as f64 <= shrink_to(workers) && !Load { workers, ..*self }.is_late()
+    }
+
     /// A second worker always pays, because it takes the clients' sockets off the shards' thread.
     fn wants_another(&self, usual_waiting: f64) -> bool {
         let has_spare_cores =
@@ -97,7 +129,7 @@ impl Load {
         let would_help = self.workers == 1
             || has_spare_cores
             || self.is_behind() && (self.workers == 2 || usual_waiting <= TIGHT / 2.0);
-        self.mean() > grow_above(self.workers) && self.waiting <= CROWDED && would_help
+        self.mean() > grow_above(self.workers) && self.has_cores() && would_help
     }
 
     fn lacks_cores(&self, usual_waiting: f64) -> bool {
@@ -156,23 +188,27 @@ pub fn workers_for_replay(bytes: u64) -> Option<usize> {
 impl Policy {
     /// How many workers there should be from now on.
     pub fn review(&mut self, load: Load, most: usize) -> usize {
-        let Load { workers, busy, waiting, .. } = load;
+        let Load { workers, late, waiting, .. } = load;
         let usual_waiting = self.usual_waiting.map_or(waiting, |it| it + (waiting - it) / AVERAGED_REVIEWS);
         self.usual_waiting = Some(usual_waiting);
-        let mut needed =
-            (1..workers).find(|&fewer| busy / fewer as f64 <= shrink_to(fewer)).unwrap_or(workers);
+        let mut needed = (1..workers).find(|&fewer| load.fits(fewer)).unwrap_or(workers);
         if load.lacks_cores(usual_waiting) {
             needed = needed.min(workers - 1);
         }
         self.too_few_for = if load.wants_another(usual_waiting) { self.too_few_for + 1 } else { 0 };
         self.too_many_for = if needed < workers { self.too_many_for + 1 } else { 0 };
         self.needed = if self.too_many_for > 1 { self.needed.max(needed) } else { needed };
-        let wanted = if self.too_few_for >= REVIEWS_TO_GROW {
+        let is_late = load.is_late() && load.has_core_for_late(usual_waiting);
+        self.lateness = if is_late { self.lateness + late / workers as f64 } else { 0.0 };
+        let is_too_late = self.lateness >= LATENESS_TO_GROW;
+        let wanted = if self.too_few_for >= REVIEWS_TO_GROW || is_too_late {
+            self.lateness = 0.0;
+            let fewest = if is_too_late && load.idle >= SPARE { FEWEST_WHEN_LATE } else { 1 };
             if load.mean() > SATURATED && load.idle >= MOSTLY_IDLE {
-                2 * workers
+                fewest.max(2 * workers)
             } else {
                 self.too_few_for = 0;
-                workers + 1
+                fewest.max(workers + 1)
             }
         } else if self.too_many_for >= REVIEWS_TO_SHRINK {
             self.too_many_for = 0;
@@ -189,7 +225,7 @@ mod tests {
     use super::*;
 
     fn load(workers: usize, busy: f64) -> Load {
-        Load { workers, busy, waiting: 0.0, step: Duration::ZERO, idle: 1.0 }
+        Load { workers, busy, late: 0.0, waiting: 0.0, step: Duration::ZERO, idle: 1.0 }
     }
 
     #[test]
@@ -224,6 +260,45 @@ mod tests {
         let workers = course(1, 16, &[[(6.0, 0.0); 10], [(0.1, 0.0); 10]].concat());
         assert_eq!(workers[..5], [1, 2, 4, 8, 8]);
         assert_eq!(workers[18..], [8, 1]);
+    }
+
+    /// The number of workers after each review, given their mean busy share and their mean share of long steps.
+    fn late_course(mut workers: usize, idle: f64, waiting: f64, reviews: &[(f64, f64)]) -> Vec<usize> {
+        let mut policy = Policy::default();
+        let review = |&(busy, late): &(f64, f64)| {
+            let (busy, late) = (busy * workers as f64, late * workers as f64);
+            workers = policy.review(Load { late, idle, waiting, ..load(workers, busy) }, 16);
+            workers
+        };
+        reviews.iter().map(review).collect()
+    }
+
+    #[test]
+    fn input_in_bulk_gets_workers_although_they_rest_and_their_mean_step_is_short() {
+        assert_eq!(late_course(2, 0.45, 0.0, &[(0.75, 0.4), (0.75, 0.4), (0.55, 0.0)]), [2, 4, 4]);
+        assert_eq!(late_course(1, 0.7, 0.0, &[(1.0, 0.95), (0.55, 0.0)]), [4, 4]);
+        assert_eq!(late_course(2, 0.2, 0.06, &[(0.75, 0.7); 4]), [3, 4, 4, 4]);
+        assert_eq!(late_course(2, 0.45, 0.2, &[(0.75, 0.7); 4]), [2; 4]);
+        assert!(!Load { late: 0.4, ..load(1, 0.7) }.is_light());
+    }
+
+    #[test]
+    fn single_stalls_and_the_long_steps_of_a_resting_worker_add_none() {
+        assert_eq!(late_course(2, 0.45, 0.0, &[(0.8, 0.5), (0.7, 0.0)].repeat(10)), [2; 20]);
+        assert_eq!(late_course(1, 0.9, 0.0, &[(0.5, 0.5); 20]), [1; 20]);
+    }
+
+    #[test]
+    fn one_late_shard_does_not_keep_the_number_changing() {
+        for (tenths, first) in (7..30).flat_map(|tenths| [(tenths, 1), (tenths, 12)]) {
+            let (mut policy, mut workers, busy) = (Policy::default(), first, f64::from(tenths) / 10.0);
+            let counts = [(); 100].map(|()| {
+                let late = busy.min(1.0);
+                workers = policy.review(Load { late, ..load(workers, busy.min(workers as f64)) }, 16);
+                workers
+            });
+            assert!(counts[50..].iter().all(|&count| count == counts[50]), "{busy}: {counts:?}");
+        }
     }
 
     #[test]

@@ -83,10 +83,12 @@ impl<'scope, 'env> Scaling<'scope, 'env> {
         report_delays(paused);
         let mean_step = |thread: &mut WorkerThread| thread.busy / std::mem::take(&mut thread.steps).max(1);
         let step = paused.workers.iter_mut().map(mean_step).sum::<Duration>() / paused.workers.len() as u32;
+        let late: Duration = paused.workers.iter_mut().map(|thread| std::mem::take(&mut thread.late)).sum();
+        let late = late.div_duration_f64((now - self.reviewed_at).max(REVIEW_INTERVAL));
         let busy = self.measure(paused, now);
         let waiting =
             paused.workers.iter_mut().map(|thread| thread.shares.waited).sum::<f64>() / busy.len() as f64;
-        let mut load = Load { workers: busy.len(), busy: busy.iter().sum(), waiting, step, idle: 1.0 };
+        let mut load = Load { workers: busy.len(), busy: busy.iter().sum(), late, waiting, step, idle: 1.0 };
         if load.is_light() && for_replay.is_none() && !self.config.shuffles_workers {
             self.policy = Policy::default();
             return;

@@ -43,6 +43,8 @@ pub struct WorkerThread {
     counted_at: Instant,
     /// The time that its steps have taken.
     pub busy: Duration,
+    /// The part of that which was in [long](policy::LONG_STEP) steps.
+    pub late: Duration,
     pub steps: u32,
     pub shares: CoreShares,
 }
@@ -72,6 +74,7 @@ impl WorkerThread {
             told_alive_at: alarm_at,
             counted_at: alarm_at,
             busy: Duration::ZERO,
+            late: Duration::ZERO,
             steps: 0,
             shares: CoreShares::default(),
         }
@@ -108,6 +111,9 @@ impl WorkerThread {
         // A long step holds up more messages.
         self.poller.stages.record(Stage::Step, took, took.as_nanos() as usize);
         self.busy += took;
+        if took >= policy::LONG_STEP {
+            self.late += took;
+        }
         // The policy knows a worker that is behind by its long steps, so the slices of a pass count as one.
         self.steps += u32::from(!self.poller.has_further_slice());
         self.shares = pace.shares();
