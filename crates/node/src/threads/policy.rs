@@ -203,7 +203,7 @@ impl Policy {
         let is_too_late = self.lateness >= LATENESS_TO_GROW;
         let wanted = if self.too_few_for >= REVIEWS_TO_GROW || is_too_late {
             self.lateness = 0.0;
-            let fewest = if is_too_late && load.idle >= SPARE { std::env::var("JUMP").map_or(FEWEST_WHEN_LATE, |it| it.parse().unwrap()) } else { 1 };
+            let fewest = if is_too_late && load.idle >= SPARE { FEWEST_WHEN_LATE } else { 1 };
             if load.mean() > SATURATED && load.idle >= MOSTLY_IDLE {
                 fewest.max(2 * workers)
             } else {

@@ -102,13 +102,6 @@ impl<'scope, 'env> Scaling<'scope, 'env> {
             false if let Some(workers) = for_replay => workers.min(most),
             false => self.policy.review(load, most),
         };
-        if let Ok(path) = std::env::var("PTRACE") {
-            use std::io::Write;
-            let mut file = std::fs::File::options().append(true).create(true).open(format!("{path}.{}", std::process::id())).unwrap();
-            let (at, each) = (std::time::UNIX_EPOCH.elapsed().unwrap().as_secs_f64(), 100.0 / load.workers as f64);
-            let line = format!("{at} {} {} {} {} {} 0 {} 0\n", load.workers, each * load.busy, 100.0 * waiting, step.as_secs_f64() * 1e3, 100.0 * load.idle, each * late);
-            file.write_all(line.as_bytes()).unwrap();
-        }
         let workers = self.start_threads(wanted, paused, now);
         if workers > 1 {
             let interval = load.client_interval(self.active_clients, self.work_per_second);

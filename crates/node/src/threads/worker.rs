@@ -23,7 +23,6 @@ use crate::pace::{CoreShares, Pace};
 use crate::stages::Stage;
 use crate::untaken::Counted;
 
-static LONG: std::sync::LazyLock<Duration> = std::sync::LazyLock::new(|| std::env::var("LONG").map_or(policy::LONG_STEP, |it| Duration::from_millis(it.parse().unwrap())));
 const LENT: &str = "each of several threads has a worker between control steps";
 /// How long a worker sleeps when it has no deadline.
 const LONGEST_SLEEP: Duration = Duration::from_secs(60);
@@ -112,7 +111,7 @@ impl WorkerThread {
         // A long step holds up more messages.
         self.poller.stages.record(Stage::Step, took, took.as_nanos() as usize);
         self.busy += took;
-        if took >= *LONG {
+        if took >= policy::LONG_STEP {
             self.late += took;
         }
         // The policy knows a worker that is behind by its long steps, so the slices of a pass count as one.
