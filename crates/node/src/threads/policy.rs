@@ -29,7 +29,8 @@ const BUSY_WHEN_LATE: f64 = 0.6;
 /// Late workers get more once their shares add up to this in consecutive reviews. That takes two, or one if they are very late.
 const LATENESS_TO_GROW: f64 = 2.0 * LATE;
 /// Late workers become so many at once while cores are spare, since a backlog grows during each further review.
-const FEWEST_WHEN_LATE: usize = 4;
+/// So many never count as late, since more were not seen to help (journal 4360).
+const ENOUGH_FOR_BULK: usize = 4;
 /// Beyond this share of time in which workers wait for a core, none is added.
 const CROWDED: f64 = 0.12;
 /// Without spare cores, one of three or more workers is removed beyond this share unless they are behind, and none is added
@@ -109,12 +110,9 @@ impl Load {
     }
 
     fn is_late(&self) -> bool {
-        self.late / self.workers as f64 >= LATE && self.mean() > BUSY_WHEN_LATE
-    }
-
-    /// Whether another worker would find a core, even if few are idle.
-    fn has_core_for_late(&self, usual_waiting: f64) -> bool {
-        self.has_cores() && (self.workers < FEWEST_WHEN_LATE || usual_waiting <= TIGHT / 2.0)
+        self.workers < ENOUGH_FOR_BULK
+            && self.late / self.workers as f64 >= LATE
+            && self.mean() > BUSY_WHEN_LATE
     }
 
     /// Whether so many workers could take over without being too busy or late.
@@ -198,12 +196,12 @@ impl Policy {
         self.too_few_for = if load.wants_another(usual_waiting) { self.too_few_for + 1 } else { 0 };
         self.too_many_for = if needed < workers { self.too_many_for + 1 } else { 0 };
         self.needed = if self.too_many_for > 1 { self.needed.max(needed) } else { needed };
-        let is_late = load.is_late() && load.has_core_for_late(usual_waiting);
+        let is_late = load.is_late() && load.has_cores();
         self.lateness = if is_late { self.lateness + late / workers as f64 } else { 0.0 };
         let is_too_late = self.lateness >= LATENESS_TO_GROW;
         let wanted = if self.too_few_for >= REVIEWS_TO_GROW || is_too_late {
             self.lateness = 0.0;
-            let fewest = if is_too_late && load.idle >= SPARE { FEWEST_WHEN_LATE } else { 1 };
+            let fewest = if is_too_late && load.idle >= SPARE { ENOUGH_FOR_BULK } else { 1 };
             if load.mean() > SATURATED && load.idle >= MOSTLY_IDLE {
                 fewest.max(2 * workers)
             } else {
@@ -278,6 +276,7 @@ mod tests {
         assert_eq!(late_course(2, 0.45, 0.0, &[(0.75, 0.4), (0.75, 0.4), (0.55, 0.0)]), [2, 4, 4]);
         assert_eq!(late_course(1, 0.7, 0.0, &[(1.0, 0.95), (0.55, 0.0)]), [4, 4]);
         assert_eq!(late_course(2, 0.2, 0.06, &[(0.75, 0.7); 4]), [3, 4, 4, 4]);
+        assert_eq!(late_course(6, 0.3, 0.0, &[(0.7, 0.6); 4]), [6; 4]);
         assert_eq!(late_course(2, 0.45, 0.2, &[(0.75, 0.7); 4]), [2; 4]);
         assert!(!Load { late: 0.4, ..load(1, 0.7) }.is_light());
     }
