@@ -383,6 +383,9 @@ When you add an entry, add one line for it to the list where it belongs.
 - [4172](4172-lines-replays-and-go.md) `send --lines` uses a writer, a replay is a tail, long reads scan the index, and Go keeps its machine code.
 - [4175](4175-what-batches-wait-for.md) Batches wait for nodes that add workers too late. Making their calls together saves a fifth of the CPU.
 - [4176](4176-breaking-batches-lines-and-replays.md) A busy program failed its replay, and `send --lines` outran quotas. Batches and streaming bodies kept their promises under faults.
+- [4360](4360-workers-for-input-in-bulk.md) Workers that spend much of their time in long steps become four, which batches need and bursts pay 6% for.
+- [4361](4361-single-appends-replays-and-a-browser-s-token.md) A replay's call for the page ahead left too late. Single appends and a browser's token have flat profiles, and miss their targets.
+- [4362](4362-the-users-paths-beside-their-targets.md) The whole path under load, and each of the users' paths beside its target.
 - [4130](4130-packed-frames.md) Packed frames send what differs from a channel's last message, by whole fields. That beats zstd in bytes and CPU, and betrays no text.
 - [4110](4110-rows-are-on.md) Format 9 is the newest, only finalize raises a format, and a leader measures only what it has synced.
 - [4111](4111-two-real-builds.md) The previous release's source is kept for the upgrade's tests, and the image needs no daemon.

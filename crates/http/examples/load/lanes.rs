@@ -1,5 +1,4 @@
-//! Single appends, from one thread for each core. The threads share no queue, timer or connection, since waiting for those
-//! would limit the rate before the nodes did.
+//! Single appends, from one thread for each core. The threads share no queue, timer or connection, so none waits for another.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
