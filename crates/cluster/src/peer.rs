@@ -242,7 +242,7 @@ pub struct Heartbeat {
     /// The latest time that the sender knows to have been reached before a reboot.
     #[prost(message, optional, tag = "47")]
     pub before_gap: Option<runnel_model::notes::Measured>,
-    /// Since when the sender's bounds have not moved towards clocks that were ahead. It is 0 if the receiver is serving.
+    /// Since when the sender's bounds have not moved towards clocks that were ahead. It is 0 if the sender does not say.
     #[prost(uint64, tag = "48")]
     pub steady_since: u64,
     /// The sender's disk, once it has begun a run.

@@ -125,6 +125,14 @@ struct Dispute {
     awaits_third_until: Micros,
 }
 
+/// See [`Clock::narrowing`].
+#[derive(Clone, Copy, Debug, Default)]
+struct Narrowing {
+    at: Micros,
+    /// The time that the bounds then had, or an earlier one since which a peer has afterwards called its own steady.
+    steady_since: LogTime,
+}
+
 /// One node's bounds on the time of day, and its judgment of its own wall clock.
 #[derive(Debug, Default)]
 pub struct Clock {
@@ -165,7 +173,10 @@ pub struct Clock {
     /// Whether the present vote includes clocks that have served their quarantine outside the bounds.
     follows_leap: bool,
     /// From this time on, the bounds have not moved towards wall clocks that were ahead.
-    pub steady_since: LogTime,
+    /// That is by this node's own clocks. See [`Clock::surely_steady_since`].
+    steady_since: LogTime,
+    /// The last time that wide bounds narrowed so far that they may have made such a move, if this node's clocks have drifted.
+    narrowing: Narrowing,
     /// The lowest offset that the earliest bound has had since then, while most wall clocks were ahead.
     lowest_in_leap: Option<Micros>,
     /// The present or the last leap ahead of most wall clocks.
@@ -233,7 +244,7 @@ impl Clock {
             wall_errors: self.walls.errors(),
             powered_on_at: self.powered_on_at,
             leapt_to: self.leapt_to,
-            steady_since: self.steady_since,
+            steady_since: self.surely_steady_since(),
             leap_ahead: self.leap_ahead,
             measured: Some(self.measured),
             before_gap: Some(self.before_gap),
@@ -313,8 +324,14 @@ impl Clock {
     /// The same for a message that is dated now. If this node's clock is ahead, its peers' wide bounds may hide that theirs are too.
     #[inline]
     pub fn doubt_of_dates(&self, time: LogTime, now: Instant) -> u64 {
-        let hidden = self.own_lag(time, now).min(self.walls.blur);
-        self.doubt(time, now).max(if hidden > NEAR as u64 / 1_000 { hidden } else { 0 })
+        self.doubt(time, now).max(self.own_lag_within(self.walls.blur_of_links, time, now))
+    }
+
+    /// As much of this node's [lag](Clock::own_lag) as a peer's bounds of this `width` can hide, unless right clocks differ so much.
+    #[inline]
+    fn own_lag_within(&self, width: u64, time: LogTime, now: Instant) -> u64 {
+        let hidden = self.own_lag(time, now).min(width);
+        if hidden > NEAR as u64 / 1_000 { hidden } else { 0 }
     }
 
     /// Measures this node's wall clock against its bounds, and works out whether most clocks have leapt. `members` counts the
@@ -368,7 +385,15 @@ impl Clock {
             return Lead::UNKNOWN;
         }
         let is_unanswered = self.leap.is_some() && !self.walls.has_called_roll();
-        self.possible_lag(time, now).max(if is_unanswered { self.own_lag(time, now) } else { 0 })
+        // Bounds that a cut has widened soon narrow again, and then show whether they have hidden a leap.
+        let width = if is_unanswered {
+            u64::MAX
+        } else if self.walls.blur > self.walls.blur_of_links {
+            self.walls.blur
+        } else {
+            0
+        };
+        self.possible_lag(time, now).max(self.own_lag_within(width, time, now))
     }
 
     /// By how many milliseconds the log's `time` can be behind clocks that count as within their bounds. Wide bounds hide a leap,
@@ -403,7 +428,32 @@ impl Clock {
     /// [hidden lag](Clock::hidden_lag). If this node's is ahead, they must have said so since it went out.
     pub fn leaps_refuted_since(&self, time: LogTime) -> Option<LogTime> {
         let agree = self.walls.are_within && (self.leap_millis() <= 0 || self.walls.has_called_roll());
-        (agree && self.leapt_to <= time).then_some(self.steady_since)
+        (agree && self.leapt_to <= time).then_some(self.surely_steady_since())
+    }
+
+    /// Since when the bounds have not moved towards clocks that were ahead. Across a cut, that takes the word of a peer too,
+    /// because this node's clocks may have drifted by just as much.
+    fn surely_steady_since(&self) -> LogTime {
+        self.steady_since.max(self.narrowing.steady_since)
+    }
+
+    /// What a heartbeat says of that, or 0. A starting peer takes it over, and one that serves compares it with its own.
+    pub fn steadiness_to_tell(&self, is_peer_serving: bool, now: Instant) -> LogTime {
+        match is_peer_serving {
+            false => self.surely_steady_since(),
+            // Bounds that are still wide, or that a clock is ahead of, may yet move.
+            true if self.walls.is_telling(now) && self.is_settled(now) && self.leap_millis() <= 0 => {
+                self.steady_since
+            }
+            true => 0,
+        }
+    }
+
+    /// Takes what a peer has said of that at some moment after `since`.
+    pub fn hear_steadiness(&mut self, steady_since: LogTime, since: Instant) {
+        if steady_since != 0 && micros(since) >= self.narrowing.at {
+            self.narrowing.steady_since = self.narrowing.steady_since.min(steady_since);
+        }
     }
 
     /// By how many milliseconds the log's `time` may be ahead of the true time. Clocks that have leapt back may have been
@@ -572,7 +622,7 @@ impl Clock {
             self.start_provisionally_from(earliest, latest, since);
             self.note_step(before);
             if steady_since != 0 {
-                self.steady_since = steady_since;
+                (self.steady_since, self.narrowing) = (steady_since, Narrowing::default());
             }
             // A reckoning that only copies the peer's bounds would give a peer that drifts a second vote.
             let theirs = self.reckoning;
@@ -967,6 +1017,9 @@ impl Clock {
         let has_kept_pace = before.zip(self.bounds).is_some_and(|(before, after)| {
             (after.interval.least - after.gained - (before.interval.least - before.gained)).abs() <= NEAR
         });
+        if has_kept_pace && makes_up(from, self.walls.last_ahead) {
+            self.narrowing = Narrowing { at: now, steady_since: to };
+        }
         let from = if has_kept_pace { to } else { from };
         let lowest = self.lowest_in_leap.map_or(from, |it| from.min(time(it, now)));
         if self.steady_since == 0 || makes_up(lowest, self.walls.last_ahead) {

@@ -16,8 +16,8 @@ use runnel_model::notes::WallError;
 use runnel_model::time::Instant;
 use runnel_proto::NodeId;
 
-use super::ROLL_CALL;
 use super::reading::{NEAR, drift};
+use super::{ROLL_CALL, UNWATCHED};
 
 /// A clock counts as heard for this long. That covers two hops of slow heartbeats over slow links.
 pub(super) const HEARD_FOR: Duration = Duration::from_secs(5);
@@ -37,6 +37,8 @@ struct Wall {
     changed_since: Instant,
     /// The round trip of its node's last heartbeat, as far as that node's bounds can have widened to it.
     round_trip: Duration,
+    /// The same, if a silence counts only for as long as a slow link explains it.
+    link: Duration,
     /// When that heartbeat came.
     told_at: Option<Instant>,
     /// Whether its node's last heartbeat asked for this node's table.
@@ -66,6 +68,8 @@ pub struct Walls {
     /// The longest round trip to a node whose clock is heard, in milliseconds. That node's bounds can hide a leap so wide.
     /// While no majority is heard, all nodes count, since any may be the next to say that its clock is within its bounds.
     pub(super) blur: u64,
+    /// The part of that which is not the passing effect of a cut or a pause.
+    pub(super) blur_of_links: u64,
     /// What `ahead` last was, when it was not 0.
     pub(super) last_ahead: u64,
     /// Whether most members' clocks were last heard to be out in one direction.
@@ -92,9 +96,14 @@ impl Walls {
         known.map(|(node, it)| it.word(*node, None)).collect()
     }
 
+    /// Whether some node may believe that a clock is out.
+    pub(super) fn is_telling(&self, now: Instant) -> bool {
+        now < self.tells_until
+    }
+
     /// What a heartbeat to a peer passes on. That is nothing while all clocks are right and the peer hears most of them.
     pub fn to_tell(&self, peer: NodeId, now: Instant) -> Vec<WallError> {
-        if now >= self.tells_until && !self.all.get(&peer).is_some_and(|it| it.asks) {
+        if !self.is_telling(now) && !self.all.get(&peer).is_some_and(|it| it.asks) {
             return Vec::new();
         }
         let age =
@@ -106,8 +115,13 @@ impl Walls {
     pub fn hear(&mut self, from: NodeId, errors: &[WallError], asks: bool, since: Instant, now: Instant) {
         let teller = self.all.entry(from).or_default();
         // The first heartbeats after a cut answer ones from before it, though the link is no slower.
-        let widest = teller.told_at.map_or(Duration::MAX, |at| teller.round_trip + 2 * drift(now.since(at)));
-        (teller.asks, teller.round_trip, teller.told_at) = (asks, now.since(since).min(widest), Some(now));
+        let silence = teller.told_at.replace(now).map(|at| now.since(at));
+        let widened = |before: Duration, longest: Duration| {
+            now.since(since).min(silence.map_or(Duration::MAX, |it| before + 2 * drift(it.min(longest))))
+        };
+        teller.round_trip = widened(teller.round_trip, Duration::MAX);
+        teller.link = widened(teller.link, Duration::from_micros(UNWATCHED as u64));
+        teller.asks = asks;
         if errors.is_empty() {
             self.update(from, 0, 0, Some(since), now);
         }
@@ -191,7 +205,8 @@ impl Walls {
         self.are_within = errors.iter().filter(|&&it| it == 0).count() >= most;
         self.is_undecided = !self.are_within && self.heard < members;
         let may_refute = all.values().filter(|it| self.heard < most || it.is_heard(deaf_from, now));
-        self.blur = may_refute.map(|it| it.round_trip.as_millis() as u64).max().unwrap_or(0);
+        self.blur = may_refute.clone().map(|it| it.round_trip.as_millis() as u64).max().unwrap_or(0);
+        self.blur_of_links = may_refute.map(|it| it.link.as_millis() as u64).max().unwrap_or(0);
         if self.ahead != 0 {
             self.last_ahead = self.ahead;
             let mut moments = Vec::from_iter(heard().filter(|it| it.millis > 0).map(|it| it.changed_since));

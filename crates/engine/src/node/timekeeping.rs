@@ -79,7 +79,7 @@ impl Node {
             powered_on_at: self.view.clock.powered_on_at,
             leapt_to: self.view.clock.leapt_to,
             before_gap: Some(self.view.clock.before_gap).filter(|it| it.time != 0),
-            steady_since: if is_serving { 0 } else { self.view.clock.steady_since },
+            steady_since: self.view.clock.steadiness_to_tell(is_serving, self.now),
             health: self.view.health,
             ..Heartbeat::default()
         }
@@ -116,6 +116,7 @@ impl Node {
         let is_quarantined = trust == Trust::Quarantined;
         if heartbeat.earliest != 0 && !is_outdated {
             clock.walls.hear(from, &heartbeat.wall_errors, heartbeat.asks_for_wall_errors, since, now);
+            clock.hear_steadiness(heartbeat.steady_since, since);
         }
         if !heartbeat.wall_errors.is_empty() {
             clock.walls.forget(|node| self.view.cluster.has_removed(node));

@@ -242,7 +242,7 @@ fn set_one_clock(seed: u64) {
 
 #[test]
 fn a_read_since_a_time_is_right_to_a_round_trip_beside_one_wrong_clock() {
-    (0..24).chain([44, 63, 80, 96]).for_each(set_one_clock);
+    (0..24).chain([44, 63, 80, 96, 1342, 2052]).for_each(set_one_clock);
 }
 
 #[test]
@@ -262,9 +262,71 @@ fn a_false_leap_is_refuted_by_a_leader_that_has_rebooted() {
     set_one_clock(1165);
 }
 
-/// A known issue. The returning node's bounds are still wide, and may hide a leap like the leader's (journal 4383).
+/// The returning node's bounds are still wide, and may hide a leap like the leader's (journal 4386).
 #[test]
-#[should_panic(expected = "is too old for the read")]
 fn a_read_does_not_begin_early_just_after_a_cut_beside_a_fast_leader() {
-    set_one_clock(1342);
+    for (seed, delay) in (0..4).zip([50, 100, 150, 150]) {
+        let mut story = Story::new(seed);
+        story.longest_delay = delay;
+        story.world.slow_links(None, Duration::from_millis(delay));
+        story.world.run_for(seconds(3));
+        let leader = story.world.leader(SHARD).unwrap();
+        let other = story.shuffled_nodes().into_iter().find(|&it| it != leader).unwrap();
+        story.world.step_clock(leader, HOUR_MS);
+        story.world.isolate(other);
+        story.world.run_for(seconds(4));
+        story.world.rejoin(other);
+        (0..4).for_each(|_| story.send());
+        story.world.run_for(seconds(10));
+        story.assert_nothing_is_left_out();
+        story.assert_no_read_begins_early();
+    }
+}
+
+/// One node is away while all clocks are set, and comes back to a stream.
+fn set_all_clocks_in_an_absence(seed: u64) {
+    let mut story = Story::new(seed);
+    story.change_links();
+    story.wait(&[2_700, 15_000]);
+    let node = story.shuffled_nodes()[0];
+    let absences: [(Step, Step); 2] = [(World::isolate, World::rejoin), (World::pause, World::unpause)];
+    let (harm, mend) = story.chance.pick(&absences);
+    harm(&mut story.world, node);
+    story.wait(&[1_000, 4_000, 20_000]);
+    story.set_clocks_one_by_one();
+    mend(&mut story.world, node);
+    story.wait(&[0, 100, 300, 700]);
+    story.stream();
+    story.disturb();
+    story.world.run_for(seconds(10));
+    story.assert_nothing_is_left_out();
+}
+
+#[test]
+fn a_stream_is_found_although_a_returning_node_s_bounds_hide_its_leap() {
+    (0..12).for_each(set_all_clocks_in_an_absence);
+}
+
+/// By the leader's own clocks, its bounds then seem not to move when they follow the others to the new time.
+#[test]
+fn a_message_is_found_although_its_leader_s_clocks_gain_a_whole_leap_during_a_cut() {
+    let absences: [(Step, Step); 3] =
+        [(World::isolate, World::rejoin), (World::pause, World::unpause), (World::kill, World::start)];
+    for (seed, (harm, mend)) in (0..12).zip(absences.into_iter().cycle()) {
+        let mut story = Story::new(seed);
+        story.world.run_for(seconds(3));
+        let (leader, mut others) = (story.world.leader(SHARD).unwrap(), story.world.node_ids());
+        story.leap = 2_000;
+        others.iter().for_each(|&node| story.world.step_clock(node, 2_000));
+        story.wait(&[0, 100, 2_000]);
+        story.send();
+        others.retain(|&node| node != leader);
+        others.iter().for_each(|&node| harm(&mut story.world, node));
+        story.world.drift_clock(leader, 5, true);
+        story.world.run_for(seconds(40));
+        story.world.drift_clock(leader, 0, false);
+        others.iter().for_each(|&node| mend(&mut story.world, node));
+        story.world.run_for(seconds(10));
+        story.assert_nothing_is_left_out();
+    }
 }
