@@ -86,7 +86,8 @@ impl Shard {
             catch_up.is_stopped || !catch_up.is_needed && self.state.pending_entries() > 0
         } else {
             let has_stopped = self.demand.stopped_since.is_some_and(|at| cx.now >= at + STOPPED_TIMEOUT);
-            has_stopped && self.demand.waiting_since.is_some() && self.has_vote()
+            let lacks_room = self.demand.waiting_since.is_some() && cx.now >= self.demand.outdated_until;
+            has_stopped && lacks_room && self.has_vote()
         };
         if !is_due || self.is_receiving() {
             return;

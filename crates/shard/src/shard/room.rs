@@ -13,7 +13,7 @@ use std::time::Duration;
 use raft::eraftpb::{EntryType, Message};
 use runnel_cluster::control::REPLICAS;
 use runnel_cluster::peer::{CatchUp, Health};
-use runnel_model::config::SILENCE;
+use runnel_model::config::{HEARTBEAT, SILENCE};
 use runnel_model::ids::ReplicaId;
 use runnel_model::message::Address;
 use runnel_model::summary::{LogEnd, Summary};
@@ -50,9 +50,17 @@ pub struct Demand {
     pub(super) copies_received: u32,
     /// Since when leaders have said that the shard is stopped, while the other voters have got no further.
     pub(super) stopped_since: Option<Instant>,
+    /// Until then the backlog that the leader has told of may be that of a copy which a transfer has replaced.
+    pub(super) outdated_until: Instant,
 }
 
 impl Demand {
+    /// Call when a transfer has replaced the copy. The leader needs a report to measure its backlog, and one to answer.
+    pub(super) fn note_new_copy(&mut self, now: Instant) {
+        self.copies_received += 1;
+        self.outdated_until = now + 3 * HEARTBEAT;
+    }
+
     /// Takes what a leader says. What a new leader does not know yet stays as an earlier one has said it.
     pub(super) fn hear(&mut self, news: CatchUp, now: Instant) {
         let log_bytes = news.log_bytes.or(self.catch_up.log_bytes);
@@ -436,6 +444,26 @@ mod tests {
         receive(&mut replica, &mut fixture, 1, Message { entries: entries.collect(), ..append });
         assert_eq!(replica.consensus.last_index(), 5);
         (replica, fixture)
+    }
+
+    #[test]
+    fn a_copy_that_has_just_been_received_is_not_discarded_for_the_backlog_of_the_old_one() {
+        let (mut replica, mut fixture) = follower();
+        let on_all_others = Some(LogEnd { term: TERM, index: 99 });
+        let catch_up = CatchUp { is_needed: true, is_stopped: true, on_all_others, ..CatchUp::default() };
+        replica.demand.catch_up = catch_up;
+        replica.demand.hear(catch_up, fixture.now);
+        fixture.now += Duration::from_secs(6);
+        let summary = Summary { index: 95, term: TERM, ..replica.state.summary.clone() };
+        let received = State::new(fixture.quotas.new_space(), summary, 1);
+        replica.install(received, 0, &mut fixture.context());
+        assert_eq!(replica.consensus.last_index(), 95);
+        replica.demand.waiting_since = Some(fixture.now);
+        for is_discarded in [false, false, false, true] {
+            replica.tend_log_only(&mut fixture.context());
+            assert_eq!(replica.is_log_only(), is_discarded);
+            fixture.now += HEARTBEAT;
+        }
     }
 
     #[test]

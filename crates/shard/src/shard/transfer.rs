@@ -367,7 +367,7 @@ impl Shard {
         self.consensus.committed() > index
     }
 
-    fn install(&mut self, state: State, missing_messages: u64, cx: &mut Context) {
+    pub(super) fn install(&mut self, state: State, missing_messages: u64, cx: &mut Context) {
         let (index, term) = (state.summary.index, state.summary.term);
         let has_good_copy = self.has_copy() && !self.repair.is_damaged;
         if has_good_copy && index <= self.consensus.committed() || self.consensus.leads() {
@@ -396,7 +396,7 @@ impl Shard {
                 self.consensus.follow(leader, vote.term, 0);
             }
             cx.local.counters.transfers += 1;
-            self.demand.copies_received += 1;
+            self.demand.note_new_copy(cx.now);
             tracing::info!(shard = self.shard.0, index, "received the shard");
         }
         self.consensus.report_committed();
