@@ -415,7 +415,7 @@ impl Clock {
 
     /// Since when [`Clock::possible_lag`] may have applied. Clocks that have been set right can show their old time again for a while.
     pub fn lags_since(&self) -> LogTime {
-        self.leap_ahead.map_or(0, |it| it.from).max(self.steady_since)
+        self.leap_ahead.map_or(0, |it| it.from).max(self.surely_steady_since())
     }
 
     /// Whether most wall clocks have leapt back.
@@ -441,18 +441,17 @@ impl Clock {
     pub fn steadiness_to_tell(&self, is_peer_serving: bool, now: Instant) -> LogTime {
         match is_peer_serving {
             false => self.surely_steady_since(),
-            // Bounds that are still wide, or that a clock is ahead of, may yet move.
-            true if self.walls.is_telling(now) && self.is_settled(now) && self.leap_millis() <= 0 => {
-                self.steady_since
-            }
+            true if self.walls.is_telling(now) && self.is_settled(now) => self.steady_since,
             true => 0,
         }
     }
 
-    /// Takes what a peer has said of that at some moment after `since`.
-    pub fn hear_steadiness(&mut self, steady_since: LogTime, since: Instant) {
-        if steady_since != 0 && micros(since) >= self.narrowing.at {
-            self.narrowing.steady_since = self.narrowing.steady_since.min(steady_since);
+    /// Takes what a peer has said of that between `since` and `now`. Bounds that are behind this node's may yet move.
+    pub fn hear_steadiness(&mut self, heartbeat: &Heartbeat, since: Instant, now: Instant) {
+        let slack = (NEAR + span_micros(now.since(since))) as u64 / 1_000;
+        let is_behind = self.earliest(now).saturating_sub(heartbeat.earliest) > slack;
+        if heartbeat.steady_since != 0 && micros(since) >= self.narrowing.at && !is_behind {
+            self.narrowing.steady_since = self.narrowing.steady_since.min(heartbeat.steady_since);
         }
     }
 

@@ -116,7 +116,7 @@ impl Node {
         let is_quarantined = trust == Trust::Quarantined;
         if heartbeat.earliest != 0 && !is_outdated {
             clock.walls.hear(from, &heartbeat.wall_errors, heartbeat.asks_for_wall_errors, since, now);
-            clock.hear_steadiness(heartbeat.steady_since, since);
+            clock.hear_steadiness(heartbeat, since, now);
         }
         if !heartbeat.wall_errors.is_empty() {
             clock.walls.forget(|node| self.view.cluster.has_removed(node));

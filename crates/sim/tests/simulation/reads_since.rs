@@ -242,7 +242,7 @@ fn set_one_clock(seed: u64) {
 
 #[test]
 fn a_read_since_a_time_is_right_to_a_round_trip_beside_one_wrong_clock() {
-    (0..24).chain([44, 63, 80, 96, 1342, 2052]).for_each(set_one_clock);
+    (0..24).chain([44, 63, 80, 96, 885, 1342, 1429, 2052]).for_each(set_one_clock);
 }
 
 #[test]
