@@ -23,4 +23,7 @@ Bounds that narrow after a cut now count as a move, until a peer with settled bo
 **Rule.** A lasting doubt covers what a link can hide. What a cut can hide is found out a moment later, so it is a leap's period, which is in the message's entry too and can be refuted.
 A silence counts towards a link's round trip for only a second, so links that become slow are treated as before.
 
-SWEEPS
+## Result
+
+The first version made stories 885 and 1429 read early. A period began before the time from which it could be refuted, and a peer whose clock was ahead gave no word. Now any peer does whose bounds are not behind the leader's.
+With that, no message was left out in 120 stories of a drifting leader, 120 of an absent node, 200 with all clocks set and 120 of streams.
