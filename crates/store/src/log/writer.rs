@@ -83,6 +83,8 @@ pub struct LogWriter {
     /// What the last batch wrote, with its filler. Otherwise the filler itself would keep a disk looking slow.
     last_written_bytes: usize,
     average_batch_bytes: usize,
+    /// How long a batch has taken, on average.
+    average_duration: Duration,
     are_syncs_slow: bool,
     /// The memory of the last batch.
     encoded: Vec<u8>,
@@ -105,6 +107,7 @@ impl LogWriter {
             length,
             last_written_bytes: 0,
             average_batch_bytes: 0,
+            average_duration: FRUGAL_INTERVAL,
             are_syncs_slow: false,
             encoded: Vec::new(),
             direct: DirectWriter::default(),
@@ -112,8 +115,12 @@ impl LogWriter {
     }
 
     /// Whether the log is in a new file, and writes so much that bytes matter more than the time of one sync.
+    ///
+    /// They do not while the disk is quicker than a frugal log's pace, and so has bandwidth to spare. If filler uses that
+    /// up, batches slow down and the log becomes frugal (journal 4322).
     fn is_frugal(&self) -> bool {
         self.old.0.is_empty()
+            && (self.average_duration >= FRUGAL_INTERVAL || self.parts.throughput.is_very_busy())
             && self.average_batch_bytes >= FRUGAL_BATCH_BYTES
             && self.parts.throughput.is_busy()
     }
@@ -125,6 +132,8 @@ impl LogWriter {
 
     /// Tells the writer how long the last [`LogWriter::write`] took.
     pub fn record_duration(&mut self, took: Duration) {
+        let batches = AVERAGED_BATCHES as u32;
+        self.average_duration = (self.average_duration * (batches - 1) + took) / batches;
         self.are_syncs_slow = took >= SLOW_BATCH
             && (self.last_written_bytes as f64) < SLOW_BYTES_PER_SECOND * took.as_secs_f64();
     }

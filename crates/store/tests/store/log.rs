@@ -617,6 +617,26 @@ fn a_busy_log_is_written_once_in_a_new_file_too_and_its_end_stays_guarded() {
 }
 
 #[test]
+fn a_busy_log_has_one_sync_for_each_batch_while_its_disk_is_quick_and_no_filler_once_it_is_not() {
+    let (drive, mut written) = (Drive::new(0), Written::default());
+    let mut opened = drive.open(Options { segment_bytes: 16 << 20, ..TINY }).unwrap();
+    let mut write = |batches, micros| {
+        let before = drive.syncs();
+        for _ in 0..batches {
+            written.write_one(&mut opened, vec![1; 40_000]).unwrap();
+            opened.writer.record_duration(Duration::from_micros(micros));
+        }
+        (drive.syncs() - before, opened.writer.shortest_interval())
+    };
+    write(120, 500);
+    assert_eq!(write(30, 500), (30, Duration::ZERO));
+    write(40, 4_000);
+    assert!(matches!(write(30, 4_000), (60, interval) if interval > Duration::ZERO));
+    write(90, 1_000);
+    assert_eq!(write(30, 500), (30, Duration::ZERO));
+}
+
+#[test]
 fn a_quiet_log_seldom_allocates_blocks() {
     let (drive, mut written, mut sizes) = (Drive::new(0), Written::default(), Vec::new());
     let mut opened = drive.open(Options { segment_bytes: 4 << 20, clock: slow_clock, ..TINY }).unwrap();
