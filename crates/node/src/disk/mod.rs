@@ -55,7 +55,7 @@ impl Disk {
         scope: &'scope Scope<'scope, '_>,
         node: NodeId,
         (store, damage): (&Arc<Store>, KeptDamage),
-        mut buffer: LogBuffer,
+        buffer: LogBuffer,
         writer: LogWriter,
         report: impl Fn(Result<Done, Error>) + Clone + Send + 'scope,
         synced: impl Fn(Result<Synced, Error>) + Send + 'scope,
@@ -66,7 +66,6 @@ impl Disk {
         let readers = Readers::start(scope, &worker)?;
         let cold = ColdThreads::start(scope, worker.clone())?;
         let maintenance = Maintenance::start(scope, node, worker)?;
-        buffer.take_turns(node);
         let log =
             LogThread::start(scope, buffer, writer, maintenance.bells(), Arc::clone(&background), synced)?;
         Ok(Disk { log, readers, cold, maintenance, background })

@@ -7,7 +7,6 @@ use std::sync::Arc;
 use bytes::Bytes;
 use runnel_model::message::Address;
 use runnel_model::storage::{EntryHeader, Log, MAX_ENTRY_BYTES, Mark};
-use runnel_proto::NodeId;
 
 use super::Throughput;
 use super::frame::{self, ENTRY_TRAILER_BYTES, HEADER_BYTES};
@@ -18,9 +17,6 @@ const MAX_BATCH_BYTES: usize = 1 << 30;
 
 /// A segment that is ended early has at least its usual size divided by this, so that there are not too many.
 const SHORTEST_DIVISOR: u32 = 8;
-
-/// Nodes take so many turns at beginning long segments.
-const TURNS: u32 = 3;
 
 /// An entry, or without a header a note.
 #[derive(Debug)]
@@ -43,12 +39,6 @@ pub struct LogBuffer {
     head: Vec<u8>,
     /// The segment ends with this batch, if it then has so many bytes.
     ends_at: Option<u32>,
-    /// See [`LogBuffer::take_turns`].
-    turn: u32,
-    /// The size that segments had when the present one was begun.
-    size_at_beginning: u32,
-    /// By how many bytes the present one ends early.
-    shortened_by: u32,
 }
 
 /// Appends on their way to the disk. Batches must be written in the order in which they were sealed.
@@ -71,9 +61,6 @@ impl LogBuffer {
     pub(crate) fn new(segment: SegmentId, number: u64, throughput: Arc<Throughput>) -> LogBuffer {
         LogBuffer {
             shortest_segment_bytes: throughput.segment_bytes() / SHORTEST_DIVISOR,
-            size_at_beginning: throughput.segment_bytes(),
-            shortened_by: 0,
-            turn: 0,
             throughput,
             address: segment.at(0),
             number,
@@ -82,14 +69,6 @@ impl LogBuffer {
             head: Vec::new(),
             ends_at: None,
         }
-    }
-
-    /// Has this node's log begin its long segments at other moments than those of the nodes with the neighbouring ids.
-    ///
-    /// A commit needs two logs of three, so one that stands still to begin a segment delays nothing. But logs with the same
-    /// entries would all do so at once. Each therefore makes the first long segment shorter by its own amount (journal 4321).
-    pub fn take_turns(&mut self, node: NodeId) {
-        self.turn = node.0 % TURNS;
     }
 
     /// How many bytes wait to be sealed.
@@ -121,12 +100,7 @@ impl LogBuffer {
         // The next batch's place is fixed before its size is known, so this one's stands in for it.
         let (segment, end) = (SegmentId::of(self.address), offset_of(self.address) + length as u32);
         let is_ending = self.ends_at.take().is_some_and(|least| end >= least);
-        let size = self.throughput.segment_bytes();
-        let fits = end as usize + length <= size.saturating_sub(self.shortened_by) as usize && !is_ending;
-        if !fits {
-            self.shortened_by = if size > self.size_at_beginning { size / TURNS * self.turn } else { 0 };
-            self.size_at_beginning = size;
-        }
+        let fits = end as usize + length <= self.throughput.segment_bytes() as usize && !is_ending;
         self.address = if fits { segment.at(end) } else { segment.next().at(0) };
         self.number += 1;
         Some(batch)
