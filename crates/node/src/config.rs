@@ -69,8 +69,6 @@ pub struct Config {
     pub audit_log: Option<Arc<crate::AuditLog>>,
     /// What each client may ask.
     pub per_connection: PerConnection,
-    /// Told again and again whether its log is very busy, so that the process can tune its allocator.
-    pub note_peak: Option<fn(bool)>,
 }
 
 impl Config {

@@ -144,7 +144,6 @@ pub fn run(
         give_way,
         avoids_old_tables,
         tunes_for_peaks: true,
-        note_peak: config.note_peak.unwrap_or(|_| {}),
         ..Options::default()
     };
     let Opened { store, buffer, writer, recovered } = folder.open(options)?;

@@ -1,5 +1,4 @@
 //! Fits a node's default budgets to the memory that it may use, so that a full one refuses work and is not killed.
-//! Also decides when freed memory goes back to the system.
 
 use std::fs;
 use std::path::Path;
@@ -24,19 +23,6 @@ static SHARE: LazyLock<f64> = LazyLock::new(|| {
 /// The default on this machine of a budget that is usually this.
 pub fn fit(usual: u64) -> u64 {
     (usual as f64 * *SHARE) as u64
-}
-
-/// Sets for how long the allocator keeps what is freed. Its own 4 s are longer than from one checkpoint to the next.
-///
-/// At a peak, a node needs the same memory again within a second. Its workers would then stand still while the system
-/// clears the pages anew, so it keeps them until the peak is over, unless memory is short (journal 4323).
-pub fn set_purge_delay(is_at_peak: bool) {
-    // A block of at least the second number's size goes back at once.
-    let (delay_ms, immediate_kib) =
-        if is_at_peak && *SHARE >= 1.0 { (3_600_000, 1 << 20) } else { (250, 32 << 10) };
-    mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, delay_ms);
-    mimalloc::option_set(mimalloc::sys::mi_option_arena_purge_immediate_size, immediate_kib);
-    mimalloc::option_set(mimalloc::sys::mi_option_arena_purge_mult, 1);
 }
 
 fn share_of(limit: u64) -> f64 {

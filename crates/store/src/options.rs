@@ -18,8 +18,6 @@ pub struct Options {
     /// Called between the pieces of long background work. It may block, to keep that work within the node's
     /// [budget](runnel_model::budget). No job that only reads calls it, or needs a lock that its caller holds.
     pub give_way: fn(),
-    /// Told at each step of reclaiming whether the log is very busy.
-    pub note_peak: fn(bool),
     /// The most memory for the index's cached blocks, its Bloom filters included.
     pub index_cache_bytes: u64,
     /// The disk is nearly full when less than this is free, beside what a compaction may need.
@@ -43,7 +41,6 @@ impl Default for Options {
             chunk_bytes: 1 << 20,
             clock: Duration::default,
             give_way: || {},
-            note_peak: |_| {},
             index_cache_bytes: 64 << 20,
             min_free_bytes: 256 << 20,
             avoids_old_tables: false,

@@ -224,7 +224,6 @@ impl Spares {
     /// that only a busy log needs, and stores the hashes of the segments that have been closed.
     pub fn pause(&self, paused: bool) -> io::Result<()> {
         self.paused.store(paused, Relaxed);
-        (self.options.note_peak)(self.throughput.is_very_busy());
         self.follow_load()?;
         self.remove_all_but(self.most_ready()?)?;
         if paused { Ok(()) } else { self.own_sums.save() }

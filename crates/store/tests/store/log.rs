@@ -1,6 +1,6 @@
 //! Recovery gives back all that was synced, in order, or says that the disk is damaged.
 
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use proptest::prelude::*;
@@ -115,23 +115,6 @@ fn a_real_file_has_all_that_a_very_busy_log_has_written_past_the_page_cache() {
         drop(opened);
         assert_eq!(written.check(&folder.open(options).unwrap()), written.synced);
     }
-}
-
-#[test]
-fn the_process_is_told_when_a_peak_begins_and_when_it_is_over() {
-    static SECONDS: AtomicU64 = AtomicU64::new(0);
-    static AT_PEAK: AtomicBool = AtomicBool::new(false);
-    let clock = || Duration::from_secs(SECONDS.load(Relaxed));
-    let (drive, mut written) = (Drive::new(0), Written::default());
-    let mut opened =
-        drive.open(Options { clock, note_peak: |it| AT_PEAK.store(it, Relaxed), ..PEAK }).unwrap();
-    let told = [(1, 0), (40, 0), (0, 60)].map(|(batches, seconds)| {
-        (0..batches).for_each(|_| written.write_one(&mut opened, vec![7; 800]).unwrap());
-        SECONDS.fetch_add(seconds, Relaxed);
-        tidy(&opened.store).unwrap();
-        AT_PEAK.load(Relaxed)
-    });
-    assert_eq!(told, [false, true, false]);
 }
 
 #[test]

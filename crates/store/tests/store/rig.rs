@@ -32,7 +32,6 @@ pub const TINY: Options = Options {
     clock: Duration::default,
     index_cache_bytes: 1 << 20,
     give_way: || {},
-    note_peak: |_| {},
     min_free_bytes: 0,
 };
 
