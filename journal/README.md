@@ -424,3 +424,6 @@ When you add an entry, add one line for it to the list where it belongs.
 - [4340](4340-a-steady-leader-is-given-up-sooner.md) A leader whose entries had no gap is given up after 150 ms, which keeps a zone's loss out of the worst window's p99.
 - [4386](4386-two-cuts-beside-leaps.md) A peer confirms that bounds were steady across a cut, and the doubt that a cut causes can be refuted.
 - [4387](4387-a-new-copy-was-discarded.md) A replica that has just received its shard is not judged by the old copy's backlog.
+- [4320](4320-a-throttle-without-trees.md) A client's throttle keeps its sends in one queue, and no longer feeds an overload.
+- [4321](4321-the-disk-is-a-cache-up-to-7-gb.md) Every byte on the disk is accounted for. 400 B is out of reach, and the benchmark's disk is fast only up to about 7 GB of files.
+- [4322](4322-filler-while-the-disk-is-quick.md) A busy log keeps its filler while the disk is quick, which gains `dense` a millisecond for half as many bytes again.
