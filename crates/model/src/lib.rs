@@ -19,7 +19,6 @@ pub mod early_dates;
 pub mod fingerprint;
 pub mod handles;
 pub mod ids;
-pub mod knobs;
 pub mod message;
 pub mod notes;
 pub mod packing;

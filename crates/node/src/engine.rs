@@ -360,7 +360,6 @@ impl Engine<'_, '_> {
         let ended = Instant::now();
         if had_several {
             self.budget.spend(ended);
-            runnel_store::knobs::note("pause", began);
             self.pauses += 1;
             self.time_paused += ended - began;
             self.stages.record(Stage::Pause, ended - began, 1);

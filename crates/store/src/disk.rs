@@ -12,7 +12,6 @@ use std::sync::Arc;
 
 use rustix::process::{Resource, getrlimit};
 
-use crate::knobs::timed;
 use crate::reserve::Reserve;
 
 /// The unit that a crash does not tear.
@@ -137,7 +136,7 @@ impl Disk for Directory {
     }
 
     fn remove(&self, name: &str) -> io::Result<()> {
-        timed("remove", || fs::remove_file(self.0.join(name)))
+        fs::remove_file(self.0.join(name))
     }
 
     fn sync_names(&self) -> io::Result<()> {
@@ -178,7 +177,7 @@ impl File for PatientFile {
     }
 
     fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
-        timed("write", || self.1.retry(|| self.0.write_all_at(bytes, offset)))
+        self.1.retry(|| self.0.write_all_at(bytes, offset))
     }
 
     fn try_write_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
@@ -210,7 +209,7 @@ impl File for PatientFile {
     }
 
     fn sync(&self) -> io::Result<()> {
-        timed("sync", || self.0.sync_data())
+        self.0.sync_data()
     }
 
     #[cfg(target_os = "linux")]

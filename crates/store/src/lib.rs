@@ -18,7 +18,6 @@ mod format2;
 mod index;
 mod kept;
 mod keys;
-pub use runnel_model::knobs;
 mod ledger;
 mod lineage;
 mod listing;

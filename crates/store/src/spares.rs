@@ -102,7 +102,7 @@ impl Spares {
 
     /// Gives the log a file for a new segment.
     pub fn take(&self, segment: SegmentId) -> io::Result<(Spare, Arc<dyn File>)> {
-        let spare = (if crate::knobs::on("f") { self.ready.lock().pop_back() } else { self.ready.lock().pop_front() }).inspect(|_| self.newest_recycled.store(segment.0, Relaxed));
+        let spare = self.ready.lock().pop_front().inspect(|_| self.newest_recycled.store(segment.0, Relaxed));
         match spare {
             Some(spare) => {
                 self.counters.segments_from_spares.add(1);

@@ -263,7 +263,7 @@ impl Store {
         if ledger.lacks_room() {
             make_way_for(ledger.view().index.merge_bytes());
         }
-        if self.can_reclaiming_wait() && !crate::knobs::on("c") { self.merge_beside_busy_log() } else { ledger.compact(Reach::Step) }
+        if self.can_reclaiming_wait() { self.merge_beside_busy_log() } else { ledger.compact(Reach::Step) }
     }
 
     /// Removes the merged tables one by one. A file system may discard a file's blocks as it removes it, and the log

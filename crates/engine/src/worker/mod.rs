@@ -260,7 +260,7 @@ impl Worker {
     }
 
     fn advance(&mut self, shard: ShardId, view: &NodeView, now: Instant, log: &mut impl Log) {
-        let is_step_full = self.bytes_to_finish >= runnel_model::knobs::get("ab").map_or(STEP_FINISH_BYTES, |it| it << 9);
+        let is_step_full = self.bytes_to_finish >= STEP_FINISH_BYTES;
         let (shards, mut cx) = self.split(view, now);
         let Some(replica) = shards.get_mut(shard) else { return };
         let was_syncing = replica.is_syncing();

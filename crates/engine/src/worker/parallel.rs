@@ -20,7 +20,6 @@ use std::mem::take;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use runnel_model::knobs::lap;
 use prost::Message;
 use runnel_cluster::peer::{Item, Kind, Lane};
 use runnel_model::channel::Key;
@@ -168,7 +167,7 @@ impl Worker {
             return;
         }
         let needs_node = !state.briefing.heeded_peers.contains(&from)
-            || state.waiting_peers.contains(&from) && !runnel_model::knobs::on("ov")
+            || state.waiting_peers.contains(&from)
             // The node checks that these are from after their shard's last salvage.
             || matches!(kind, Kind::Wanted(_) | Kind::Found(_));
         match shard_of_message(&kind).filter(|_| !needs_node) {
@@ -239,10 +238,8 @@ impl Worker {
         }
         // Timers come after the input, or they would judge a silence that has ended.
         self.open_mail(view, now);
-        lap(4);
         let may_pause = self.parallel.may_cut_step_short();
         self.open_requests(view, now, || may_pause && driver.is_pause_wanted());
-        lap(5);
         if !self.parallel.inbox.is_empty() {
             self.parallel.steps_cut_short += 1;
             return;
@@ -251,14 +248,12 @@ impl Worker {
         if self.is_halted() {
             return;
         }
-        lap(6);
         let stepped = self.advance_shards(view, now, driver);
         driver.start_sync();
-lap(7);
         // Otherwise the output waits for the control step. So no client hears of a description before the node has taken it.
         if stepped == Stepped::Done {
-            driver.write_to_nodes(self);lap(8);
-            driver.write_to_clients(self);lap(9);
+            driver.write_to_nodes(self);
+            driver.write_to_clients(self);
             self.finish_shards(view, now, driver);
             self.start_jobs(driver);
         }

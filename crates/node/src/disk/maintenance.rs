@@ -107,7 +107,7 @@ impl Maintenance {
             if has_work {
                 _ = has_reclaimed.try_send(());
             } else {
-                rests_until = Instant::now() + runnel_store::knobs::get("g").map_or(BUSY_RECLAIMING_REST, Duration::from_millis);
+                rests_until = Instant::now() + BUSY_RECLAIMING_REST;
             }
             has_work
         };

@@ -268,7 +268,7 @@ impl Poller {
         if self.has_client_interval() && self.clock.now() >= self.clients_due_at {
             self.begin_client_pass(network, broker);
         }
-        self.slice_ends_at = self.is_pass_sliced.then(|| Instant::now() + runnel_model::knobs::get("sl").map_or(PASS_SLICE, Duration::from_micros));
+        self.slice_ends_at = self.is_pass_sliced.then(|| Instant::now() + PASS_SLICE);
     }
 
     pub fn has_further_slice(&self) -> bool {

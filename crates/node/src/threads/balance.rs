@@ -39,10 +39,6 @@ pub fn deal(items: &mut [Item], workers: usize) {
         items.iter_mut().for_each(|item| item.worker = item.best_of_two());
         return even_out(items, workers);
     }
-    deal_evenly(items, workers);
-}
-
-fn deal_evenly(items: &mut [Item], workers: usize) {
     let mut loads = vec![0.0; workers];
     for (number, item) in largest_first(items).enumerate() {
         if item.cost > 0.0 {
@@ -51,16 +47,6 @@ fn deal_evenly(items: &mut [Item], workers: usize) {
         } else if item.worker >= workers {
             item.worker = number % workers;
         }
-    }
-}
-
-pub fn by_role(items: &mut [Item], workers: usize, io: usize) {
-    for (is_client, first, count) in [(false, 0, workers - io), (true, workers - io, io)] {
-        let mut own = Vec::from_iter(items.iter().filter(|it| it.is_client == is_client).copied());
-        let fits = own.iter().all(|it| (first..first + count).contains(&it.worker));
-        own.iter_mut().for_each(|it| { it.worker = it.worker.wrapping_sub(first); it.is_client = false; });
-        if fits { even_out(&mut own, count) } else { deal_evenly(&mut own, count) }
-        for (item, new) in items.iter_mut().filter(|it| it.is_client == is_client).zip(own) { item.worker = first + new.worker; }
     }
 }
 

@@ -102,11 +102,9 @@ impl<'scope, 'env> Scaling<'scope, 'env> {
             false if let Some(workers) = for_replay => workers.min(most),
             false => self.policy.review(load, most),
         };
-        let wanted = runnel_store::knobs::get("w").map_or(wanted, |it| (it as usize).min(paused.shared.broker.max_workers()));
         let workers = self.start_threads(wanted, paused, now);
         if workers > 1 {
             let interval = load.client_interval(self.active_clients, self.work_per_second);
-let interval = runnel_store::knobs::get("iv").map_or(interval, Duration::from_micros);
             for thread in paused.workers.iter_mut() {
                 paused.shared.network.set_client_interval(&mut thread.poller, interval);
             }
@@ -136,8 +134,6 @@ let interval = runnel_store::knobs::get("iv").map_or(interval, Duration::from_mi
             balance::calibrate(items, &busy);
             if self.config.shuffles_workers {
                 items.iter_mut().for_each(|item| item.worker = rand::random_range(0..workers));
-            } else if let Some(io) = runnel_store::knobs::get("io").filter(|&io| io > 0 && (io as usize) < workers) {
-                balance::by_role(items, workers, io as usize);
             } else if workers == busy.len() {
                 balance::even_out(items, workers);
             } else {

@@ -10,7 +10,6 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use mio::Events;
-use runnel_model::knobs::{self, lap};
 use runnel_engine::{Distrusted, Driver, Worker};
 use runnel_model::read_queue::Ticket;
 use runnel_model::storage::{Job, Mark};
@@ -83,26 +82,15 @@ impl WorkerThread {
 
     pub fn step(&mut self, events: &Events, pace: &Pace, shared: &Shared) -> Alarm {
         let began = Instant::now();
-        knobs::begin_laps();
-        let cpu = || Duration::try_from(rustix::time::clock_gettime(rustix::time::ClockId::ThreadCPUTime)).unwrap();
- let cpu_before = cpu();
         shared.control_requests.begin_step(self.index);
         self.stand_in_for_heartbeats(began, shared);
         self.take_mail(shared);
-        lap(0);
         self.serve_sockets(events, shared);
-        lap(3);
         self.take_mail(shared);
-        lap(0);
         self.advance(shared);
-        lap(10);
         self.post_mail(shared);
         self.ask_for_news(shared);
         self.alarm_at = self.next_step_at(shared);
-        lap(11);
-knobs::end_laps(cpu() - cpu_before);
-        knobs::note("step", began);
-        if began.elapsed() > Duration::from_millis(15) { knobs::note(&format!("LONG{}", rustix::thread::gettid().as_raw_nonzero()), began); }
         self.count_step(began.elapsed(), pace, &shared.disk);
         if shared.control_requests.end_step(self.index) {
             shared.control_requests.ask(Urgency::AtOnce);
@@ -113,7 +101,6 @@ knobs::end_laps(cpu() - cpu_before);
 
     /// The least time between two of its steps, if it is one of several.
     pub fn spacing(&self, shared: &Shared) -> Duration {
-        if let Some(it) = knobs::get("sp") { return Duration::from_micros(it); }
         policy::step_spacing(self.poller.client_interval(), shared.mailboxes.len())
     }
 
@@ -148,7 +135,6 @@ knobs::end_laps(cpu() - cpu_before);
         self.poller.handle_events(events, network, broker);
         self.poller.read_nodes(network, broker);
         post_mail(broker.worker, None, shared);
-        lap(1);
         self.poller.begin_slice(network, broker);
         let must_stop = || shared.control_requests.is_pause_wanted(self.index);
         let mut all_counted = Vec::new();
@@ -162,7 +148,6 @@ knobs::end_laps(cpu() - cpu_before);
             }
         }
         post_mail(broker.worker, (!all_counted.is_empty()).then(|| all_counted.into()), shared);
-        lap(2);
         self.poller.write_to_clients(network, broker, must_stop);
     }
 
@@ -260,10 +245,7 @@ impl Driver<Worker> for WorkerDriver<'_> {
         &mut self,
         append: impl FnOnce(&mut LogBuffer) -> Result<Mark, Distrusted>,
     ) -> Result<(), Distrusted> {
-        lap(7);
-        let result = self.shared.disk.log().append(append);
- lap(11);
- result
+        self.shared.disk.log().append(append)
     }
 
     fn is_pause_wanted(&mut self) -> bool {

@@ -394,7 +394,7 @@ impl Shard {
             && self.shard != ShardId::CONTROL
             && cx.now < self.finished_at + TICK * halves.into() / 2
             && self.state.pending_entries() < APPLY_BATCH_ENTRIES * usize::from(halves) / 2
-            && self.state.pending_bytes() < runnel_model::knobs::get("ab").map_or(APPLY_BATCH_BYTES, |it| it << 10) * u64::from(halves) / 2;
+            && self.state.pending_bytes() < APPLY_BATCH_BYTES * u64::from(halves) / 2;
         !may_wait
     }
 

@@ -240,7 +240,7 @@ impl Lsm {
         let first = self.tree.next_table_id();
         self.published.lock().retain(|&id| id >= first);
         self.next_filter.prepare(&self.path, &self.tree, filter, gatherer)?;
-        let result = crate::knobs::timed("MERGE", || guarded(run));
+        let result = guarded(run);
         self.next_filter.replace(None);
         let error = match result {
             Err(Error::Io(error)) if is_out_of_room(&error) => error,

@@ -120,14 +120,14 @@ impl LogWriter {
     /// up, batches slow down and the log becomes frugal (journal 4322).
     fn is_frugal(&self) -> bool {
         self.old.0.is_empty()
-            && (crate::knobs::on("b") || self.average_duration >= FRUGAL_INTERVAL || self.parts.throughput.is_very_busy())
+            && (self.average_duration >= FRUGAL_INTERVAL || self.parts.throughput.is_very_busy())
             && self.average_batch_bytes >= FRUGAL_BATCH_BYTES
             && self.parts.throughput.is_busy()
     }
 
     /// How long after the beginning of the last write the next batch should be sealed, at the earliest.
     pub fn shortest_interval(&self) -> Duration {
-        if self.is_frugal() { crate::knobs::get("d").map_or(FRUGAL_INTERVAL, Duration::from_micros) } else { Duration::ZERO }
+        if self.is_frugal() { FRUGAL_INTERVAL } else { Duration::ZERO }
     }
 
     /// Tells the writer how long the last [`LogWriter::write`] took.
@@ -201,7 +201,7 @@ impl LogWriter {
                 }
             }
         } else {
-            crate::knobs::timed("ROLL", || self.begin_segment(address, bytes))?;
+            self.begin_segment(address, bytes)?;
             // A quiet log can afford to read its files again. The first segment of a run follows one that it has not hashed.
             if let Some((end, hashes)) = self.end.zip(closing.filter(|it| !it.0.is_empty()))
                 && self.parts.throughput.is_busy()
@@ -251,7 +251,7 @@ impl LogWriter {
     fn store(&mut self, file: &dyn File, address: Address, batch: &mut Vec<u8>) -> io::Result<bool> {
         let (segment, offset, length) = (SegmentId::of(address), offset_of(address) as usize, batch.len());
         let end = offset + length;
-        let wants_direct = crate::knobs::get("direct") != Some(0) && self.parts.throughput.is_very_busy() && self.parts.throughput.is_busy();
+        let wants_direct = self.parts.throughput.is_very_busy() && self.parts.throughput.is_busy();
         let needed_end = if end < self.filled_to && !wants_direct { end } else { end + SECTOR_BYTES };
         // To change part of a page that is not cached, the system would first have to read it.
         let written_end = needed_end.next_multiple_of(PAGE_BYTES).min(self.segment_end()).max(needed_end);
