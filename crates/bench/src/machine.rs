@@ -33,31 +33,16 @@ pub fn dealt(cores: &[usize], each: usize, index: usize) -> Vec<usize> {
     }
 }
 
-/// The cores on which this thread may run, which `taskset` can narrow. Those that take a large part of
-/// the devices' interrupts come last: a thread of the load that is pinned there falls behind.
+/// The cores on which this thread may run, which `taskset` can narrow. One that takes most of
+/// the devices' interrupts comes last: a thread of the load that is pinned there falls behind.
 #[cfg(target_os = "linux")]
 pub fn available_cores() -> io::Result<Vec<usize>> {
     let set = rustix::thread::sched_getaffinity(None)?;
     let mut cores: Vec<usize> =
         (0..rustix::thread::CpuSet::MAX_CPU).filter(|&core| set.is_set(core)).collect();
-    let interrupted = interrupted_cores(&std::fs::read_to_string("/proc/interrupts").unwrap_or_default());
-    cores.sort_by_key(|core| interrupted.contains(core));
+    let interrupted = runnel_node::interrupted_core();
+    cores.sort_by_key(|&core| interrupted == Some(core));
     Ok(cores)
-}
-
-/// The cores that have taken over a quarter of the interrupts in the numbered rows, which are the devices'.
-#[cfg(target_os = "linux")]
-fn interrupted_cores(table: &str) -> Vec<usize> {
-    let mut rows = table.lines().map(str::split_whitespace);
-    let cores = rows.next().into_iter().flatten().filter_map(|name| name.strip_prefix("CPU")?.parse().ok());
-    let mut counts: Vec<(usize, u64)> = cores.map(|core| (core, 0)).collect();
-    for mut row in rows {
-        if row.next().is_some_and(|label| label.starts_with(|first: char| first.is_ascii_digit())) {
-            counts.iter_mut().zip(row).for_each(|((_, sum), count)| *sum += count.parse().unwrap_or(0));
-        }
-    }
-    let total: u64 = counts.iter().map(|(_, count)| count).sum();
-    counts.into_iter().filter(|&(_, count)| count > total / 4).map(|(core, _)| core).collect()
 }
 
 #[cfg(not(target_os = "linux"))]
@@ -111,12 +96,5 @@ mod tests {
     fn nodes_that_are_apart_share_a_core_only_if_there_are_too_few() {
         assert_eq!([0, 1, 2].map(|index| dealt(&[4, 5, 6, 7], 2, index)), [[4, 5], [6, 7], [4, 5]]);
         assert_eq!(dealt(&[4, 5], 0, 1), [4, 5]);
-    }
-
-    #[cfg(target_os = "linux")]
-    #[test]
-    fn the_core_that_serves_the_disk_is_found() {
-        let table = "CPU0 CPU1 CPU3\n 36: 5 0 900 PCI-MSIX virtio1-req.0\nLOC: 9999 9999 0 Local timer\n";
-        assert_eq!(interrupted_cores(table), [3]);
     }
 }

@@ -56,6 +56,7 @@ use process::Process;
 pub use runnel_model::ids::SubjectId;
 pub use runnel_model::shares::{self, Shares};
 pub use runnel_shard::audit;
+pub use threads::interrupted_core;
 pub use vitals::{End, Phase, Vitals, WorkerTimes};
 
 /// Why a node has stopped.

@@ -35,15 +35,16 @@ impl CoreTimes {
     /// A core is idle also while a thread waits for the disk.
     const IDLE_COLUMNS: [usize; 2] = [3, 4];
 
-    /// `None` on a system that does not say.
-    pub fn read() -> Option<CoreTimes> {
+    /// `None` on a system that does not say. The `avoided` core is the process's, though not the calling thread's.
+    pub fn read(avoided: Option<usize>) -> Option<CoreTimes> {
         #[cfg(target_os = "linux")]
         let allowed = rustix::thread::sched_getaffinity(None).ok()?;
         #[cfg(target_os = "linux")]
         let is_allowed = |core| core < rustix::thread::CpuSet::MAX_CPU && allowed.is_set(core);
         #[cfg(not(target_os = "linux"))]
         let is_allowed = |_| true;
-        Some(CoreTimes::parse(&std::fs::read_to_string("/proc/stat").ok()?, is_allowed))
+        let stat = std::fs::read_to_string("/proc/stat").ok()?;
+        Some(CoreTimes::parse(&stat, |core| is_allowed(core) || avoided == Some(core)))
     }
 
     fn parse(stat: &str, is_allowed: impl Fn(usize) -> bool) -> CoreTimes {

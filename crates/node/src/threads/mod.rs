@@ -6,6 +6,7 @@
 
 mod balance;
 mod control_requests;
+mod cores;
 #[cfg(test)]
 mod interleavings;
 mod mailbox;
@@ -28,6 +29,7 @@ use crate::disk::Disk;
 use crate::network::{ClientOutput, Network};
 use crate::untaken::Counted;
 pub use control_requests::{ControlBudget, ControlRequests, Urgency, patience};
+pub use cores::interrupted_core;
 pub use scaling::Scaling;
 pub use sleeper::{Alarm, Sleeper};
 pub use syncs::Syncs;

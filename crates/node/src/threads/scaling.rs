@@ -10,6 +10,7 @@ use std::time::{Duration, Instant};
 use runnel_engine::WorkerDelays;
 
 use super::balance::{self, Item};
+use super::cores::Cores;
 use super::policy::{self, Load, Policy, REVIEW_INTERVAL};
 use super::{Mailbox, Pausable, Paused, Sleeper, WorkerThread, worker};
 use crate::Config;
@@ -42,7 +43,8 @@ pub struct Scaling<'scope, 'env> {
     work_per_second: f64,
     /// As of the last review that found the node busy.
     core_times: CoreTimes,
-    cores: usize,
+    cores: Cores,
+    most_for_cores: usize,
     cores_due_at: Instant,
     complaints: Complaints,
     has_served: bool,
@@ -63,7 +65,8 @@ impl<'scope, 'env> Scaling<'scope, 'env> {
             active_clients: 0,
             work_per_second: 0.0,
             core_times: CoreTimes::default(),
-            cores: 1,
+            cores: Cores::new(),
+            most_for_cores: 1,
             cores_due_at: Instant::now(),
             complaints: Complaints::default(),
             has_served: false,
@@ -93,7 +96,7 @@ impl<'scope, 'env> Scaling<'scope, 'env> {
             self.policy = Policy::default();
             return;
         }
-        if let Some(times) = CoreTimes::read() {
+        if let Some(times) = CoreTimes::read(self.cores.avoided) {
             load.idle = times.idle_since(std::mem::replace(&mut self.core_times, times)).unwrap_or(load.idle);
         }
         let most = self.most_workers(now).min(paused.shared.broker.max_workers());
@@ -170,13 +173,12 @@ impl<'scope, 'env> Scaling<'scope, 'env> {
 
     fn most_workers(&mut self, now: Instant) -> usize {
         if now >= self.cores_due_at {
-            // This heeds the process's affinity and its cgroup's quota, both of which can change.
-            self.cores = std::thread::available_parallelism().map_or(1, usize::from);
+            self.most_for_cores = self.cores.review();
             self.cores_due_at = now + CORES_INTERVAL;
         }
         match self.config.most_workers {
             Some(most) if self.config.shuffles_workers => most.get(),
-            most => policy::most_workers(self.cores).min(most.map_or(usize::MAX, usize::from)),
+            most => self.most_for_cores.min(most.map_or(usize::MAX, usize::from)),
         }
     }
 
