@@ -6,6 +6,7 @@ use std::ops::Range;
 use aws_lc_rs::aead::{AES_128_GCM, Aad, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
 use bytes::Bytes;
 use futures_util::{StreamExt, TryStreamExt, stream};
+pub use runnel_store::compression::compressor;
 use zstd::bulk::{Compressor, Decompressor};
 
 use crate::draft::Draft;
@@ -16,8 +17,6 @@ use crate::{Archive, Error, RUNTIME};
 const PACK_BYTES: usize = 16 << 20;
 /// No blob is nearly as large, even before compression. The largest is a block with a channel of a terabyte.
 const MAX_BLOB_BYTES: u64 = 1 << 30;
-/// The fastest of zstd's ordinary levels.
-const COMPRESSION_LEVEL: i32 = 1;
 /// Blobs that lie no further apart are read together.
 const MAX_GAP_BYTES: u64 = 4 << 10;
 /// How many files one reader has requests for at once.
@@ -34,10 +33,6 @@ fn cipher(key: [u8; 16]) -> LessSafeKey {
 /// Each key encrypts only once.
 fn nonce() -> Nonce {
     Nonce::assume_unique_for_key([0; NONCE_LEN])
-}
-
-pub fn compressor() -> Compressor<'static> {
-    Compressor::new(COMPRESSION_LEVEL).expect("zstd has that level")
 }
 
 /// Compresses and encrypts. The key must be new.
@@ -68,9 +63,7 @@ pub fn open_blob(
 
 /// Undoes what a [`compressor`] has done.
 pub fn decompress(bytes: &[u8], decompressor: &mut Decompressor) -> Result<Vec<u8>, &'static str> {
-    let size = zstd::zstd_safe::get_frame_content_size(bytes).ok().flatten();
-    let size = size.filter(|&size| size <= MAX_BLOB_BYTES);
-    size.and_then(|size| decompressor.decompress(bytes, size as usize).ok()).ok_or("can't be decompressed")
+    runnel_store::compression::decompress(bytes, MAX_BLOB_BYTES, decompressor).ok_or("can't be decompressed")
 }
 
 /// Writes one shard's files of one kind.

@@ -207,7 +207,7 @@ fn load(
     let mut summary = read_summary(archive, shard)?;
     selection.recount(shard, &mut summary)?;
     let channels = selection.channels(shard, &summary);
-    let mut loader = Loader::new(store, offline::refounded_space(id));
+    let mut loader = Loader::new(store, offline::refounded_space(id), plan.cluster.format());
     let mut summary = offline::refounded_summary(&plan.cluster, id, summary);
     // All replicas must agree, and an earlier release may have restored other nodes of its own plan.
     summary.is_newly_restored = plan.home.is_some();

@@ -109,10 +109,7 @@ impl<'a> Stored<'a> {
         time: LogTime,
         (headers, body): (&[wire::Header], &[u8]),
     ) {
-        let channel = |out: &mut Vec<u8>| {
-            out.push(0);
-            out.extend_from_slice(&hash.0.to_le_bytes());
-        };
+        let channel = |out: &mut Vec<u8>| put_name_hash(out, hash);
         Stored::encode_with(out, topic, channel, time, |out| put_content(out, headers, body));
     }
 
@@ -130,6 +127,15 @@ impl<'a> Stored<'a> {
             time,
             |out| out.extend_from_slice(content),
         );
+    }
+
+    /// Appends another message of the same channel, which is nameless if this one is.
+    pub fn encode_sibling(&self, out: &mut Vec<u8>, time: LogTime, content: &[u8]) {
+        let channel = |out: &mut Vec<u8>| match self.name_hash {
+            Some(hash) => put_name_hash(out, hash),
+            None => out.string(self.channel),
+        };
+        Stored::encode_with(out, self.topic, channel, time, |out| out.extend_from_slice(content));
     }
 
     /// A message of which only its [`Stored::content`] and its time were kept.
@@ -231,6 +237,12 @@ impl<'a> Stored<'a> {
             headers,
         })
     }
+}
+
+#[inline(always)]
+fn put_name_hash(out: &mut Vec<u8>, hash: NameHash) {
+    out.push(0);
+    out.extend_from_slice(&hash.0.to_le_bytes());
 }
 
 #[inline(always)]

@@ -433,6 +433,8 @@ pub struct Import {
     pub replaces: SpaceId,
     /// The shard can do without this replica, so a tombstone is refused while its message here can't be read.
     pub may_have_last_copy: bool,
+    /// As [`Checkpoint::allows_blocks`]. A new node imports before its first checkpoint, and must need no more room than the sender.
+    pub allows_blocks: bool,
     /// As an [`Export`] gave it.
     pub chunk: Bytes,
 }
@@ -536,6 +538,8 @@ pub struct Checkpoint {
     pub room_wanted: RoomWanted,
     /// No replica needs the entries from before the previous checkpoint, and the disk has time to write their messages again.
     pub allows_sorting: bool,
+    /// The cluster's format has blocks. A format never falls, so this holds until the store is closed.
+    pub allows_blocks: bool,
     /// What to erase, and how fast.
     pub erasure: ErasureOrder,
     /// The backup that is under way. The store keeps the first checkpoint that names it, until one does not.

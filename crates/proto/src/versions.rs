@@ -14,6 +14,8 @@ pub const FIRST_ROLLING_FORMAT: u32 = 8;
 
 /// The first format with rows, which log a streaming channel's messages without its name.
 pub const ROWS_FORMAT: u32 = 9;
+/// The first format with blocks, in which a store keeps a channel's messages compressed together.
+pub const BLOCKS_FORMAT: u32 = 9;
 
 /// A range of versions, with both of its ends.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -11,6 +11,7 @@ use runnel_client::{Code, Reply, Start};
 use runnel_proto::NodeId;
 use runnel_proto::erasure::MIN_ERASE_WITHIN;
 use runnel_proto::wire::ErasureStatus;
+use runnel_store::memory::with_frames_expanded;
 
 use crate::Subject;
 use crate::agenda::{Moment, millis};
@@ -108,6 +109,7 @@ impl World {
         {
             for (file, mut bytes) in self.file_contents(node) {
                 self.undo_flips(node, &file, &mut bytes);
+                let bytes = with_frames_expanded(bytes);
                 // The body of a message without headers follows their count, which is a zero.
                 let mut stored =
                     bytes.split(|&byte| byte == 0).filter(|it| is_long_body(it)).filter_map(number_of);

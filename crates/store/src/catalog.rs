@@ -17,6 +17,7 @@ use runnel_model::storage::Saved;
 use runnel_model::summary::{Fate, Summary};
 use runnel_proto::Position;
 
+use crate::blocks::places;
 use crate::contents::Label;
 use crate::erasure::ErasureState;
 use crate::error::Error;
@@ -191,6 +192,7 @@ impl Catalog {
             {
                 Verdict::Forget
             }
+            IndexKey::Blocks(..) if places::lie_only_in(value, is_gone) => Verdict::Forget,
             IndexKey::Unread(space, group, name)
                 if !self.heirs(space).any(|it| may_list(it.summary, group, name)) =>
             {

@@ -137,7 +137,7 @@ fn add(changes: &Changes, offspring: &[&Summary], earlier: &Catalog, writes: &mu
     let mut packer = Packer::default();
     for &Placed { topic, position, address, length, time } in changes.placed.iter() {
         let label = Label { space, topic, unread: lives.has(position), earliest: time, latest: time };
-        packer.add(label, Item { position, location: Location { address, length } }, writes);
+        packer.add(label, Item::message(position, Location { address, length }), writes);
     }
     packer.finish(writes);
     lives.trim(changes.summary.time);

@@ -6,6 +6,8 @@
 //! Within a piece, consecutive messages of one life form a *stretch*. So a stream's position is stored and judged once,
 //! and not for each message. An item's `stretch` is 0 for the first of the next stretch, and otherwise counts from 1.
 //!
+//! [Blocks](crate::blocks) have pieces of their own, with the flag 4. Each is one item and one stretch, and counts as one of `messages`.
+//!
 //! ```text
 //! piece    space | topic | 2 + unread | earliest | latest | messages | bytes | count, stretch* | item*
 //! stretch  life | last seq | messages
@@ -13,6 +15,8 @@
 //!
 //! in format 5:  space | topic | unread | earliest | latest | (offset - previous offset | length | life | seq)*
 //! ```
+
+use std::ops::RangeInclusive;
 
 use runnel_model::channel::{Extent, Record};
 use runnel_model::codec::{Malformed, Put, Reader};
@@ -34,6 +38,7 @@ const USUAL_STRETCH_BYTES: usize = 8;
 /// Flags of a piece.
 const UNREAD: u8 = 1;
 const HAS_STRETCHES: u8 = 2;
+const HAS_BLOCKS: u8 = 4;
 
 /// What the messages of a piece have in common.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -62,11 +67,31 @@ impl Label {
     }
 }
 
-/// One message.
+/// One message, or one [block](crate::blocks).
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Item {
+    /// For a block, that of its last message.
     pub position: Position,
     pub location: Location,
+    /// How many messages the block has, or 0 for a message that is in none.
+    pub count: u32,
+}
+
+impl Item {
+    #[inline]
+    pub fn message(position: Position, location: Location) -> Item {
+        Item { position, location, count: 0 }
+    }
+
+    #[inline]
+    pub fn is_block(&self) -> bool {
+        self.count > 0
+    }
+
+    /// Those of its messages.
+    pub fn seqs(&self) -> RangeInclusive<u64> {
+        self.position.seq.saturating_sub(self.count.saturating_sub(1).into())..=self.position.seq
+    }
 }
 
 /// See the module.
@@ -93,6 +118,7 @@ pub struct EncodedPiece {
     pub label: Label,
     first: Address,
     has_stretches: bool,
+    has_blocks: bool,
     bytes: Value,
     label_bytes: usize,
 }
@@ -107,12 +133,18 @@ impl EncodedPiece {
             label: Label { space, topic, unread: flags & UNREAD != 0, earliest, latest },
             first,
             has_stretches: flags & HAS_STRETCHES != 0,
+            has_blocks: flags & HAS_BLOCKS != 0,
             bytes: bytes.clone(),
             label_bytes: bytes.len() - reader.0.len(),
         })
     }
 
-    /// How many messages it lists, and their lengths together.
+    /// Whether its items are blocks. If not, none is.
+    pub fn has_blocks(&self) -> bool {
+        self.has_blocks
+    }
+
+    /// How many items it lists, and their lengths together.
     pub fn extent(&self) -> Result<Extent, Error> {
         if !self.has_stretches {
             let items = self.decode()?.items;
@@ -140,14 +172,18 @@ impl EncodedPiece {
     fn items(&self, has_gone: impl Fn(Position) -> bool) -> Result<Vec<Item>, Malformed> {
         let reader = &mut self.after_label();
         let (messages, _bytes): (u32, u64) = (reader.number()?, reader.number()?);
-        // The next position of each stretch that is wanted.
+        // The next item's position and count, for each stretch that is wanted.
         let (mut positions, mut wanted) = (Vec::new(), 0);
         for _ in 0..reader.number::<u32>()? {
             let (last, length) = (Position::new(reader.number()?, reader.number()?), reader.number::<u32>()?);
             let first = last.seq.wrapping_sub(length.checked_sub(1).ok_or(Malformed)?.into());
             let is_wanted = !has_gone(last);
-            wanted += if is_wanted { length as usize } else { 0 };
-            positions.push(is_wanted.then_some(Position::new(last.life, first)));
+            let (items, next) = match self.has_blocks {
+                true => (1, (last, length)),
+                false => (length as usize, (Position::new(last.life, first), 0)),
+            };
+            wanted += if is_wanted { items } else { 0 };
+            positions.push(is_wanted.then_some(next));
         }
         if positions.is_empty() || wanted > reader.0.len().min(messages as usize) {
             return Err(Malformed);
@@ -161,8 +197,12 @@ impl EncodedPiece {
             let offset = end.wrapping_add(reader.number()?);
             length = changed_length(length, reader.number()?);
             end = offset.wrapping_add(length);
-            if let Some(position) = positions.get_mut(stretch - 1).ok_or(Malformed)? {
-                items.push(Item { position: *position, location: self.location(offset, length) });
+            if let Some((position, count)) = positions.get_mut(stretch - 1).ok_or(Malformed)? {
+                items.push(Item {
+                    position: *position,
+                    location: self.location(offset, length),
+                    count: *count,
+                });
                 position.seq = position.seq.wrapping_add(1);
             }
         }
@@ -174,7 +214,7 @@ impl EncodedPiece {
         while items.is_empty() || !reader.is_empty() {
             offset = offset.wrapping_add(reader.number()?);
             let location = self.location(offset, reader.number()?);
-            items.push(Item { position: Position::new(reader.number()?, reader.number()?), location });
+            items.push(Item::message(Position::new(reader.number()?, reader.number()?), location));
         }
         Ok(items)
     }
@@ -215,11 +255,12 @@ pub struct Packer {
     latest: [Option<(Kind, usize)>; 2],
 }
 
-/// Messages that differ in this can't share a piece. The flag says whether they are unread.
-type Kind = (SegmentId, SpaceId, TopicId, bool);
+/// Messages that differ in this can't share a piece. The flags say whether they are unread, and whether they are blocks.
+type Kind = (SegmentId, SpaceId, TopicId, bool, bool);
 
 struct OpenPiece {
     label: Label,
+    has_blocks: bool,
     first: Address,
     previous: Location,
     extent: Extent,
@@ -232,8 +273,9 @@ struct OpenPiece {
 impl Packer {
     #[inline]
     pub fn add(&mut self, label: Label, item: Item, writes: &mut Writes) {
-        let fresh = || OpenPiece::new(label, item.location.address);
-        let kind = (SegmentId::of(item.location.address), label.space, label.topic, label.unread);
+        let fresh = || OpenPiece::new(label, item);
+        let kind =
+            (SegmentId::of(item.location.address), label.space, label.topic, label.unread, item.is_block());
         let latest = &mut self.latest[usize::from(label.unread)];
         let place = match *latest {
             Some((last, place)) if last == kind => place,
@@ -263,22 +305,23 @@ impl Packer {
 }
 
 impl OpenPiece {
-    fn new(label: Label, first: Address) -> OpenPiece {
+    fn new(label: Label, first: Item) -> OpenPiece {
+        let (has_blocks, first) = (first.is_block(), first.location.address);
         let previous = Location { address: first, length: 0 };
         let (extent, stretches, last_stretches, items) = Default::default();
-        OpenPiece { label, first, previous, extent, stretches, last_stretches, items }
+        OpenPiece { label, has_blocks, first, previous, extent, stretches, last_stretches, items }
     }
 
     #[inline]
-    fn add(&mut self, Item { position, location }: Item) {
+    fn add(&mut self, Item { position, location, count }: Item) {
         let number = self.last_stretches.entry(position.life).or_default();
         match self.stretches.get_mut((*number as usize).wrapping_sub(1)) {
-            Some(stretch) if stretch.last.seq.checked_add(1) == Some(position.seq) => {
+            Some(stretch) if count == 0 && stretch.last.seq.checked_add(1) == Some(position.seq) => {
                 *stretch = Stretch { last: position, messages: stretch.messages + 1 };
                 self.items.number(*number);
             }
             _ => {
-                self.stretches.push(Stretch { last: position, messages: 1 });
+                self.stretches.push(Stretch { last: position, messages: count.max(1) });
                 *number = self.stretches.len() as u32;
                 self.items.push(0);
             }
@@ -293,7 +336,8 @@ impl OpenPiece {
 
     fn write(self, writes: &mut Writes) {
         let Label { space, topic, unread, earliest, latest } = self.label;
-        let flags = HAS_STRETCHES | if unread { UNREAD } else { 0 };
+        let flags =
+            HAS_STRETCHES | if unread { UNREAD } else { 0 } | if self.has_blocks { HAS_BLOCKS } else { 0 };
         let Extent { messages, bytes } = self.extent;
         writes.put_with(IndexKey::Contents(self.first), |out| {
             for number in [space.0.into(), topic.0.into(), flags.into(), earliest, latest, messages, bytes] {
@@ -331,6 +375,7 @@ mod tests {
         let items = Vec::from_iter((0..3_000).map(|at| Item {
             position: Position::new(1_000_000 + u64::from(at % 100), 200 + u64::from(at / 100)),
             location: Location { address: SegmentId(9).at(200 * at), length: 130 + at % 41 },
+            count: 0,
         }));
         let (mut packer, mut writes) = (Packer::default(), Writes::default());
         items.iter().for_each(|&item| packer.add(label, item, &mut writes));
@@ -350,6 +395,7 @@ mod tests {
         let item = |life, seq, offset, length| Item {
             position: Position::new(life, seq),
             location: Location { address: SegmentId(2).at(offset), length },
+            count: 0,
         };
         let label = Label { space: SpaceId(1), topic: TopicId(3), unread: true, earliest: 5, latest: 6 };
         assert_eq!(
@@ -371,7 +417,8 @@ mod tests {
             for (at, (odd, unread, time, length, life, seq)) in (0u32..).zip(messages) {
                 let address = SegmentId(1 + at / 3_500).at(at.wrapping_mul(0x9E37_79B1));
                 let position = Position::new(life >> shift, seq >> shift);
-                let item = Item { position, location: Location { address, length } };
+                let count = if length % 3 == 0 { length % 1_025 } else { 0 };
+                let item = Item { position, location: Location { address, length }, count };
                 let space = SpaceId(odd.into());
                 let label = Label { space, topic: TopicId(3), unread, earliest: time, latest: time };
                 packer.add(label, item, &mut writes);

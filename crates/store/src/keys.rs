@@ -13,12 +13,13 @@
 //! space | 8 | group | name      the group has something to read, by the channel's record
 //! space | 9 | life | seq        a tombstone: the message is missing here
 //! space | 10 | life | last seq  where a run's eight messages lie since they were moved together
+//! space | 11 | life | last seq  where the blocks among up to 1,024 messages lie
 //! NODE  | 5                     what the last checkpoint said of the node as a whole
 //! NODE  | 6 | segment           a segment that is needed, and how much of it
 //! NODE  | 7 | address           a piece of a segment's contents, by its first message
 //! ```
 //!
-//! After a split, the kinds from 2 to 10 may lie under [an ancestor](crate::lineage) of the space that they belong to.
+//! After a split, the kinds from 2 to 11 may lie under [an ancestor](crate::lineage) of the space that they belong to.
 
 use std::ops::Range;
 
@@ -45,6 +46,7 @@ const CONTENTS: u8 = 7;
 const UNREAD: u8 = 8;
 const TOMBSTONE: u8 = 9;
 const MOVED_RUN: u8 = 10;
+const BLOCKS: u8 = 11;
 
 const CLUSTER_PART: u8 = 0;
 const VERDICTS_PART: u8 = 1;
@@ -64,6 +66,7 @@ pub enum IndexKey<'a> {
     Run(SpaceId, Position),
     Moved(SpaceId, Position),
     MovedRun(SpaceId, Position),
+    Blocks(SpaceId, Position),
     Unread(SpaceId, GroupId, &'a [u8]),
     Tombstone(SpaceId, Position),
     Standing,
@@ -104,6 +107,7 @@ impl<'a> IndexKey<'a> {
             IndexKey::MovedRun(space, at) => {
                 put(space, MOVED_RUN, &at.life.to_be_bytes(), &at.seq.to_be_bytes())
             }
+            IndexKey::Blocks(space, at) => put(space, BLOCKS, &at.life.to_be_bytes(), &at.seq.to_be_bytes()),
             IndexKey::Unread(space, group, name) => put(space, UNREAD, &group.0.to_be_bytes(), name),
             IndexKey::Tombstone(space, at) => {
                 put(space, TOMBSTONE, &at.life.to_be_bytes(), &at.seq.to_be_bytes())
@@ -146,6 +150,7 @@ impl<'a> IndexKey<'a> {
             (false, [RUN]) => IndexKey::Run(space, Position::new(wide(reader)?, wide(reader)?)),
             (false, [MOVED]) => IndexKey::Moved(space, Position::new(wide(reader)?, wide(reader)?)),
             (false, [MOVED_RUN]) => IndexKey::MovedRun(space, Position::new(wide(reader)?, wide(reader)?)),
+            (false, [BLOCKS]) => IndexKey::Blocks(space, Position::new(wide(reader)?, wide(reader)?)),
             (false, [UNREAD]) => {
                 IndexKey::Unread(space, GroupId(narrow(reader)?), std::mem::take(&mut reader.0))
             }
@@ -168,6 +173,7 @@ impl<'a> IndexKey<'a> {
             | IndexKey::Run(space, _)
             | IndexKey::Moved(space, _)
             | IndexKey::MovedRun(space, _)
+            | IndexKey::Blocks(space, _)
             | IndexKey::Tombstone(space, _)
             | IndexKey::Unread(space, ..) => Some(space),
             IndexKey::Standing | IndexKey::Segment(_) | IndexKey::Contents(_) => None,
@@ -199,7 +205,7 @@ pub fn spaces_from(space: SpaceId) -> Range<Vec<u8>> {
 
 /// Every key of a space.
 pub fn space(space: SpaceId) -> Range<Vec<u8>> {
-    kinds(space, SUMMARY..MOVED_RUN + 1)
+    kinds(space, SUMMARY..BLOCKS + 1)
 }
 
 /// The tombstones of a space whose positions lie after one.
@@ -362,6 +368,7 @@ mod tests {
                 IndexKey::Unread(space, GroupId(narrow), &name),
                 IndexKey::Tombstone(space, position),
                 IndexKey::MovedRun(space, position),
+                IndexKey::Blocks(space, position),
                 IndexKey::Standing,
                 IndexKey::Segment(SegmentId(narrow)),
                 IndexKey::Contents(Address(life)),

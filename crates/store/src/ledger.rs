@@ -161,7 +161,7 @@ impl Ledger {
             _ if value.is_none() => return counters.index_tombstones.add(1),
             Ok(IndexKey::Record(..)) => (&counters.index_records, &counters.index_record_bytes),
             Ok(IndexKey::Run(..)) => (&counters.index_runs, &counters.index_run_bytes),
-            Ok(IndexKey::Moved(..) | IndexKey::MovedRun(..)) => {
+            Ok(IndexKey::Moved(..) | IndexKey::MovedRun(..) | IndexKey::Blocks(..)) => {
                 (&counters.index_moves, &counters.index_move_bytes)
             }
             Ok(IndexKey::Contents(..)) => (&counters.index_contents, &counters.index_contents_bytes),

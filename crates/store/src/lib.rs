@@ -6,8 +6,10 @@
 //! Start at [`Folder`] and [`Store`]. `docs/internals/storage.md` is the tour.
 
 mod backup;
+mod blocks;
 mod catalog;
 mod checkpoint;
+pub mod compression;
 mod contents;
 mod counters;
 mod disk;

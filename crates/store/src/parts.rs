@@ -1,6 +1,7 @@
 //! What every job and every background step works with.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 
 use crate::backup::BackupPin;
 use crate::counters::Counters;
@@ -24,5 +25,7 @@ pub struct Parts {
     pub suspects: Suspects,
     pub listed_offsets: ListedOffsets,
     pub backup_pin: BackupPin,
+    /// See [`runnel_model::storage::Checkpoint::allows_blocks`].
+    pub allows_blocks: AtomicBool,
     pub counters: Arc<Counters>,
 }

@@ -1,7 +1,7 @@
 //! The jobs that only read: records by name, messages by position, and entries by location.
 //!
 //! A message lies where it was first written for as long as that segment exists, and after that
-//! where its moved entry says. So does one that has been [repaired](crate::repair). Every message and entry is
+//! where its moved entry says. So does one that has been [repaired](crate::repair) or [packed](crate::blocks). Every message and entry is
 //! checked against its own checksum.
 //!
 //! Only the index says which message lies at a location. The checksum shows that the location is exactly one whole message, and
@@ -19,7 +19,10 @@ use runnel_model::storage::{EntryHeader, List, Missing, REPAIR_BATCH, Read, Reco
 use runnel_proto::limits::window_cost;
 use runnel_proto::{Position, wire};
 
+use crate::blocks::places::PlaceReader;
+use crate::blocks::{Block, Unpacked};
 use crate::catalog::Catalog;
+use crate::contents::Item;
 use crate::error::{Error, Fault};
 use crate::index::Snapshot;
 use crate::keys::{self, IndexKey};
@@ -259,6 +262,8 @@ pub fn measure(parts: &Parts, read: &Read, may_be_nameless: bool) -> Result<Exte
         if may_be_nameless {
             finder.plan(parts, &*index, at, read.last, MAX_SPAN_BYTES)?;
             message = finder.find_planned(parts, &*index, at, slice.took)?;
+        } else if finder.blocks.find(&*index, finder.home(at), at)?.is_some() {
+            message = finder.find(parts, &*index, at)?;
         }
         let size = match message.filter(|it| !it.stored().is_tombstone()) {
             Some(it) if it.stored().key().is_none() => size_with_name(it.0.len(), read.name.len()) as u64,
@@ -335,6 +340,9 @@ pub struct Finder<'a> {
     key: Key<'a>,
     known: &'a [(u64, Location)],
     run: RunReader,
+    blocks: PlaceReader,
+    /// The block that was read last. A position's message never changes, so another finder for the channel may take it over.
+    pub unpacked: Option<Unpacked>,
     has_met_bad_sector: bool,
     is_of_checkpoint: bool,
     plan: Plan,
@@ -343,8 +351,10 @@ pub struct Finder<'a> {
 /// The consecutive messages that a [`Finder`] reads ahead.
 #[derive(Default)]
 struct Plan {
-    /// Where each of those that have yet to be found lay when it was looked up.
-    locations: VecDeque<Option<Location>>,
+    /// The messages and blocks that have yet to be read, each with the seq for which it will be.
+    places: VecDeque<(u64, Location)>,
+    /// The last seq that has been looked up.
+    through: u64,
     read_ahead: ReadAhead,
     looked_up: u64,
 }
@@ -363,6 +373,8 @@ impl<'a> Finder<'a> {
             key,
             known,
             run: Default::default(),
+            blocks: Default::default(),
+            unpacked: None,
             has_met_bad_sector: false,
             is_of_checkpoint: false,
             plan: Plan::default(),
@@ -384,17 +396,34 @@ impl<'a> Finder<'a> {
         last: u64,
         bytes: u64,
     ) -> Result<(), Error> {
-        if !self.plan.locations.is_empty() {
+        if first.seq <= self.plan.through {
             return Ok(());
         }
         let (mut planned_bytes, mut asked_through, mut rest_of_run) = (0, 0, Run::new().into_iter());
-        for seq in first.seq..=last.min(first.seq + FIRST_PLAN_MESSAGES + self.plan.looked_up - 1) {
+        self.plan.through = first.seq - 1;
+        for _ in 0..FIRST_PLAN_MESSAGES + self.plan.looked_up {
+            let seq = self.plan.through + 1;
+            if seq > last {
+                break;
+            }
             let at = Position::new(first.life, seq);
             let exists = |location: &Location| parts.segments.has(*location);
+            self.plan.through = seq;
             let mut location = match rest_of_run.next().filter(exists) {
-                None => self.first_written(runs, at)?.filter(exists),
+                None => self.known(at).filter(exists),
                 moved => moved.inspect(|_| parts.counters.moved_reads.add(1)),
             };
+            if location.is_none() {
+                // Blocks come first, since one lookup settles all of their messages.
+                location = match self.blocks.find(runs, self.home(at), at)?.filter(|it| exists(&it.location))
+                {
+                    Some(block) => {
+                        (self.plan.through, rest_of_run) = (block.position.seq, Run::new().into_iter());
+                        Some(block.location)
+                    }
+                    None => self.first_written(runs, at)?.filter(exists),
+                };
+            }
             if location.is_none() {
                 if seq > asked_through {
                     asked_through = seq.next_multiple_of(RUN_LENGTH);
@@ -406,9 +435,9 @@ impl<'a> Finder<'a> {
                 }
                 parts.counters.moved_reads.add(location.is_some().into());
             }
-            self.plan.locations.push_back(location);
             self.plan.looked_up += 1;
             let Some(location) = location else { break };
+            self.plan.places.push_back((seq, location));
             self.plan.read_ahead.plan(location);
             planned_bytes += u64::from(location.length);
             if planned_bytes >= bytes {
@@ -426,11 +455,20 @@ impl<'a> Finder<'a> {
         at: Position,
         now: Duration,
     ) -> Result<Option<Verified>, Fault> {
-        let location = self.plan.locations.pop_front().flatten();
+        let location = self.plan.places.pop_front_if(|(seq, _)| *seq == at.seq).map(|(_, location)| location);
         match location.and_then(|it| self.plan.read_ahead.take(parts, it, now)).and_then(Verified::intact) {
-            Some(message) if message.stored().matches(self.key) => Ok(Some(message)),
+            Some(found) if found.stored().matches(self.key) => self.open(parts, found, at).map(Some),
             _ => self.find(parts, runs, at),
         }
+    }
+
+    /// Gives the message at a position, given what lies at its location.
+    fn open(&mut self, parts: &Parts, found: Verified, at: Position) -> Result<Verified, Fault> {
+        let Some(block) = Block::of(found.stored()) else { return Ok(found) };
+        parts.counters.blocks_unpacked.add(1);
+        self.unpacked = block.unpack().ok();
+        let message = self.unpacked.as_ref().and_then(|block| block.message(at));
+        message.ok_or_else(|| Fault::Space(self.space, format!("the block of message {at} is malformed")))
     }
 
     /// Gives a tombstone if the message is missing here, and has it repaired. `None` if the message lies nowhere, and
@@ -441,6 +479,9 @@ impl<'a> Finder<'a> {
         runs: &dyn Snapshot,
         at: Position,
     ) -> Result<Option<Verified>, Fault> {
+        if let Some(message) = self.unpacked.as_ref().and_then(|block| block.message(at)) {
+            return Ok(Some(message));
+        }
         let (mut location, mut spoilt) = (self.first_written(runs, at)?, None);
         loop {
             match location.map_or(Ok(None), |location| Verified::read(parts, location)) {
@@ -450,7 +491,7 @@ impl<'a> Finder<'a> {
                 }
                 // Format 5 stored tombstones among the messages.
                 Ok(Some(message)) if message.stored().is_tombstone() => spoilt = Some(message),
-                Ok(message) => return Ok(message),
+                Ok(Some(found)) => return self.open(parts, found, at).map(Some),
                 Err(fault @ (Fault::Checksum | Fault::BadSector)) => {
                     self.has_met_bad_sector |= matches!(fault, Fault::BadSector);
                     spoilt = Some(Verified::tombstone(self.key, LogTime::MAX));
@@ -492,26 +533,37 @@ impl<'a> Finder<'a> {
         self.has_met_bad_sector
     }
 
-    /// A message's length, which a move does not change. A run is dropped once all its messages have moved.
+    /// A message's length, which a move does not change. A run is dropped once all its messages have moved. The index does
+    /// not know the length of a packed message, so that counts at its share of its block.
     fn length(&mut self, parts: &Parts, runs: &dyn Snapshot, at: Position) -> Result<Option<u32>, Error> {
-        let location = match self.first_written(runs, at)? {
-            None => moved_to(&*parts.ledger.view().index, self.home(at), at)?,
-            found => found,
+        let item = match self.first_written(runs, at)? {
+            None => last_moved(&*parts.ledger.view().index, self.home(at), at)?,
+            Some(location) => Some(Item::message(at, location)),
         };
-        Ok(location.map(|it| it.length))
+        Ok(item.map(|it| it.location.length.div_ceil(it.count.max(1))))
+    }
+
+    fn known(&self, at: Position) -> Option<Location> {
+        self.known.binary_search_by_key(&at.seq, |&(seq, _)| seq).ok().map(|found| self.known[found].1)
     }
 
     fn first_written(&mut self, runs: &dyn Snapshot, at: Position) -> Result<Option<Location>, Error> {
-        if let Ok(found) = self.known.binary_search_by_key(&at.seq, |&(seq, _)| seq) {
-            return Ok(Some(self.known[found].1));
+        match self.known(at) {
+            None => self.run.find(runs, self.home(at), at),
+            known => Ok(known),
         }
-        self.run.find(runs, self.home(at), at)
     }
 }
 
-/// Where a message lies since it was last moved, alone or with its run. Each move is to a higher address.
+/// Where a message lies since it was last moved, alone, with its run or in a block. Each move is to a higher address.
 pub fn moved_to(index: &dyn Snapshot, home: SpaceId, at: Position) -> Result<Option<Location>, Error> {
+    Ok(last_moved(index, home, at)?.map(|item| item.location))
+}
+
+fn last_moved(index: &dyn Snapshot, home: SpaceId, at: Position) -> Result<Option<Item>, Error> {
+    let packed = PlaceReader::default().find(index, home, at)?;
     let alone = run_at(index, IndexKey::Moved(home, at))?.pop();
     let together = moved_together(index, home, at)?.first().copied();
-    Ok(alone.into_iter().chain(together).max_by_key(|location| location.address))
+    let unpacked = alone.into_iter().chain(together).map(|location| Item::message(at, location));
+    Ok(unpacked.chain(packed).max_by_key(|item| item.location.address))
 }

@@ -310,7 +310,7 @@ fn own_copy(
     Ok(copy.ok_or(if finder.has_met_bad_sector() { Remainder::Unreadable } else { Remainder::Absent }))
 }
 
-/// What lies where a segment's contents list a message.
+/// What lies where a segment's contents list a message or a block.
 pub enum Listed {
     Intact(Verified),
     /// Its bytes are damaged, or are a tombstone that format 5 has stored in its place.
@@ -348,9 +348,10 @@ pub fn suspect_those_held(parts: &Parts, spoilt: Vec<Spoilt>) -> Result<bool, Fa
         let heirs = view.catalog.heirs_of_piece(&spoilt.label);
         heirs
             .filter(|heir| spoilt.item.position.life <= heir.parting.last_life)
-            .map(move |heir| (heir.space, spoilt))
+            .flat_map(move |heir| spoilt.item.seqs().map(move |seq| (heir.space, spoilt, seq)))
     });
-    for (space, &Spoilt { label: Label { topic, .. }, item, ref stored_tombstone }) in inherited {
+    for (space, &Spoilt { label: Label { topic, .. }, item, ref stored_tombstone }, seq) in inherited {
+        let item = Item::message(Position::new(item.position.life, seq), item.location);
         let home = view.catalog.home(space, item.position.life);
         if read::moved_to(&*view.index, home, item.position)?.is_some_and(|to| to != item.location) {
             continue;

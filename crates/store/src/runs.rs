@@ -61,7 +61,7 @@ pub fn write(home_of: impl Fn(u64) -> SpaceId, runs: &[(Position, Run)], writes:
 }
 
 /// Adds a moved entry.
-pub fn write_moved(home: SpaceId, Item { position, location }: Item, writes: &mut Writes) {
+pub fn write_moved(home: SpaceId, Item { position, location, .. }: Item, writes: &mut Writes) {
     writes.put_with(IndexKey::Moved(home, position), |out| encode_run(out, &[location]));
 }
 

@@ -1,6 +1,7 @@
 //! The store as a node sees it: recovery, jobs, and the steps of its background work.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -121,6 +122,7 @@ impl Store {
             suspects: Default::default(),
             listed_offsets: Default::default(),
             backup_pin: Default::default(),
+            allows_blocks: Default::default(),
             counters,
         });
         Ok(Opened {
@@ -177,7 +179,10 @@ impl Store {
             Job::Export(id, export) => {
                 Done::Exported(id, or_damaged(self.exports.chunk(parts, &export), None, done)?)
             }
-            Job::Import(id, import) => Done::Imported(id, self.imports.store(parts, &self.kept, &import)?),
+            Job::Import(id, import) => {
+                parts.allows_blocks.fetch_or(import.allows_blocks, Relaxed);
+                Done::Imported(id, self.imports.store(parts, &self.kept, &import)?)
+            }
             Job::Repair(id, job) => {
                 let failed = Repaired { has_failed_to_store: true, ..Repaired::default() };
                 Done::Repaired(id, or_damaged(repair::repair(parts, &self.kept, &job), failed, done)?)
@@ -193,6 +198,7 @@ impl Store {
             Job::Checkpoint(checkpoint) => {
                 self.exports.set_unfollowed(checkpoint.unfollowed.clone());
                 *self.room_wanted.lock() = checkpoint.room_wanted;
+                parts.allows_blocks.fetch_or(checkpoint.allows_blocks, Relaxed);
                 let (pace, backup) = (checkpoint.erasure.pace, checkpoint.backup);
                 checkpoint::store(parts, checkpoint)?;
                 *self.erasure_pace.lock() = pace;

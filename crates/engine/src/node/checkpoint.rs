@@ -228,6 +228,7 @@ impl Node {
         checkpoint.allows_sorting = self.checkpoints.interval >= SORTING_INTERVAL
             && self.checkpoints.work_per_spacing <= self.view.config.checkpoint_bytes
             && self.workers.shards().all(Shard::is_checkpoint_everywhere);
+        checkpoint.allows_blocks = self.view.cluster.format() >= runnel_proto::versions::BLOCKS_FORMAT;
         checkpoint.erasure = self.erasure.order;
         checkpoint.backup = self.backup_to_keep();
         checkpoint.next_space = self.workers.quotas().next_space();

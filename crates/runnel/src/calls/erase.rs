@@ -147,7 +147,7 @@ fn activity(erasure: &ErasureStatus) -> String {
         (Obstacle::ReplicaBehind, _) => format!("waits for its replica of shard {shard} to catch up"),
         (Obstacle::Transfer, _) => "waits for a transfer to another node, or a backup, to end".into(),
         (Obstacle::Room, _) => {
-            "has no room for a second copy of its index; grow the disk or add a node".into()
+            "has no room for a second copy of its index or of some packed messages; grow the disk or add a node".into()
         }
         (Obstacle::Damage, _) => "waits for damaged messages to be repaired".into(),
         (Obstacle::Bucket, _) => BUCKET.into(),

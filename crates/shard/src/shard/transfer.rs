@@ -295,6 +295,7 @@ impl Shard {
                 };
                 let job = *pull.importing.insert(cx.local.jobs.expect(self.shard, Purpose::Import));
                 let import = Import {
+                    allows_blocks: cx.view.cluster.format() >= runnel_proto::versions::BLOCKS_FORMAT,
                     space: pull.space,
                     replaces: self.state.space,
                     may_have_last_copy,

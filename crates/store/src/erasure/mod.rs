@@ -82,6 +82,8 @@ struct Pass {
     unzeroed: VecDeque<Struck>,
     /// Segments that have a bad sector, and can't be reclaimed either.
     stuck: Vec<SegmentId>,
+    /// Segments that are judged again, because a block there that has dead messages awaits a repair.
+    uncut: Vec<SegmentId>,
     has_swept: bool,
 }
 
@@ -136,7 +138,8 @@ impl Eraser {
         let (done, total) = match pass.stage {
             Stage::Records => pass.losses.progress(),
             Stage::Segments => {
-                let left = pass.unjudged.len() + pass.striking.len() + pass.unzeroed.len() + pass.stuck.len();
+                let waiting = pass.stuck.len() + pass.uncut.len();
+                let left = pass.unjudged.len() + pass.striking.len() + pass.unzeroed.len() + waiting;
                 (pass.segment_count.saturating_sub(left), pass.segment_count)
             }
             Stage::Idle | Stage::EndingLog | Stage::Index | Stage::Spares => (0, 0),
@@ -177,6 +180,7 @@ impl Pass {
             striking: Striking::default(),
             unzeroed: state.unzeroed.iter().copied().map(SegmentId).map(Struck::earlier).collect(),
             stuck: Vec::new(),
+            uncut: Vec::new(),
             has_swept: false,
             losses: Losses::new(catalog.clone()),
         }
@@ -227,13 +231,20 @@ impl Pass {
             let only = self.topics.as_ref().filter(|_| view.catalog.standing.erasure.is_stripped(segment));
             let is_affected =
                 only.is_none_or(|topics| reclaimer.may_have_topics(&view.catalog, segment, topics));
-            if is_affected && view.catalog.segments.contains_key(&segment) {
-                self.striking.judge(cx.parts, &view, segment, only, &mut self.losses.retained)?;
+            if is_affected
+                && view.catalog.segments.contains_key(&segment)
+                && !self.striking.judge(cx.parts, &view, segment, only, &mut self.losses.retained)?
+            {
+                self.uncut.push(segment);
             }
             self.unjudged.pop_front();
         } else if !self.striking.is_empty() {
-            self.unzeroed = std::mem::take(&mut self.striking).commit(cx.parts, &self.stuck)?.into();
-        } else if !self.stuck.is_empty() {
+            if !self.striking.fits(cx.parts)? {
+                return Ok(Obstacle::Room);
+            }
+            self.unzeroed = std::mem::take(&mut self.striking).commit(cx.parts, cx.kept, &self.stuck)?.into();
+        } else if !self.stuck.is_empty() || !self.uncut.is_empty() {
+            self.unjudged.extend(self.uncut.drain(..));
             self.unzeroed = self.stuck.drain(..).map(Struck::earlier).collect();
             return Ok(Obstacle::Damage);
         } else {

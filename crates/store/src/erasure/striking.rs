@@ -1,17 +1,23 @@
 //! Strikes dead messages from segments' contents. No reader is led to them afterwards, so they can be zeroed.
+//!
+//! A [block](crate::blocks) that has any dead message is struck whole. The same commit stores its survivors as a new one.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use runnel_model::ids::{SpaceId, TopicId};
 use runnel_model::summary::Fate;
+use runnel_proto::Position;
 
 use super::zeroing::Zeroing;
+use crate::blocks;
 use crate::contents::{self, Item, Label, Packer, Piece};
 use crate::error::{Error, Fault};
+use crate::kept::{Haul, Kept};
 use crate::keys::{IndexKey, Writes};
 use crate::ledger::View;
 use crate::parts::Parts;
 use crate::reclaim::cost;
+use crate::repair::{self, Listed};
 use crate::retained::{Retained, Retention};
 use crate::segments::SegmentId;
 
@@ -42,6 +48,8 @@ impl Struck {
 #[derive(Default)]
 pub struct Striking {
     writes: Writes,
+    /// What is left of the blocks that have been cut.
+    haul: Haul,
     segments: Vec<Struck>,
     location_bytes: usize,
 }
@@ -57,10 +65,16 @@ impl Striking {
 
     pub fn is_full(&self) -> bool {
         self.segments.len() >= SEGMENTS_PER_COMMIT
-            || self.writes.bytes() + self.location_bytes >= BYTES_PER_COMMIT
+            || self.writes.bytes() + self.haul.bytes() + self.location_bytes >= BYTES_PER_COMMIT
     }
 
-    /// Judges a segment's messages, or `only` those of some topics. It adds the scans that it lacks to `scans`.
+    /// Whether the commit would leave room for the log. It must not wait for room, since it keeps reclaiming out.
+    pub fn fits(&self, parts: &Parts) -> Result<bool, Error> {
+        Ok(2 * self.haul.bytes() as u64 <= parts.disk.free_bytes()?)
+    }
+
+    /// Judges a segment's messages, or `only` those of some topics. It adds the scans that it lacks to `scans`. Gives false
+    /// and strikes nothing if a block must be cut that awaits a repair.
     pub fn judge(
         &mut self,
         parts: &Parts,
@@ -68,24 +82,44 @@ impl Striking {
         segment: SegmentId,
         only: Option<&BTreeSet<TopicId>>,
         scans: &mut BTreeMap<(SpaceId, TopicId), Retained>,
-    ) -> Result<(), Fault> {
+    ) -> Result<bool, Fault> {
         parts.counters.erasure_judged_segments.add(1);
         let (mut dead, mut changed, mut surviving_bytes) = (Vec::new(), Vec::new(), 0);
+        let (mut survivors, mut spoilt) = (Haul::default(), Vec::new());
         for piece in contents::pieces(&*view.index, segment.at(0)) {
             let Piece { label, mut items } = piece?;
             let (first, count) = (items[0].location.address, items.len());
             if only.is_none_or(|topics| topics.contains(&label.topic)) {
-                let mut verdicts = which_are_dead(parts, view, &label, &items, scans)?.into_iter();
-                dead.extend(items.extract_if(.., |_| verdicts.next() == Some(true)).map(|it| it.location));
+                let firsts = first_survivors(parts, view, &label, &items, scans)?;
+                for (item, first) in std::mem::take(&mut items).into_iter().zip(firsts) {
+                    if first == Some(*item.seqs().start()) {
+                        items.push(item);
+                        continue;
+                    }
+                    dead.push(item.location);
+                    let Some(first) = first else { continue };
+                    (parts.options.give_way)();
+                    match Listed::read(parts, label, item)? {
+                        Listed::Intact(block) => {
+                            survivors.push_survivors(parts, (label, item), &block, first)?
+                        }
+                        Listed::Spoilt(block) => spoilt.push(block),
+                        Listed::Gone => unreachable!("nothing is reclaimed while a segment is judged"),
+                    }
+                }
             }
             surviving_bytes += items.iter().map(cost).sum::<u64>();
             if items.len() < count {
                 changed.push((first, Piece { label, items }));
             }
         }
+        if repair::suspect_those_held(parts, spoilt)? {
+            return Ok(false);
+        }
+        self.haul.append(survivors);
         let is_stripped = view.catalog.standing.erasure.is_stripped(segment);
         if is_stripped && dead.is_empty() {
-            return Ok(());
+            return Ok(true);
         }
         let is_sparse = surviving_bytes <= parts.segments.file_bytes(segment)? / SPARSE_DIVISOR;
         for (first, Piece { label, items }) in changed {
@@ -99,12 +133,12 @@ impl Striking {
         self.location_bytes += size_of_val(&dead[..]);
         let zeroing = is_stripped.then(|| Zeroing::of_messages(dead));
         self.segments.push(Struck { segment, zeroing, is_sparse });
-        Ok(())
+        Ok(true)
     }
 
     /// Commits the new contents, and gives the segments to zero. Of earlier commits' segments, only `unzeroed` are left.
-    pub fn commit(self, parts: &Parts, unzeroed: &[SegmentId]) -> Result<Vec<Struck>, Error> {
-        parts.ledger.commit(self.writes, |catalog| {
+    pub fn commit(self, parts: &Parts, kept: &Kept, unzeroed: &[SegmentId]) -> Result<Vec<Struck>, Error> {
+        kept.commit(parts, self.haul, self.writes, |catalog| {
             let state = &mut catalog.standing.erasure;
             state.unzeroed = unzeroed.iter().map(|segment| segment.0).collect();
             self.segments.iter().for_each(|struck| state.note_stripped(struck.segment));
@@ -113,26 +147,30 @@ impl Striking {
     }
 }
 
-fn which_are_dead(
+/// For each item, the seq of its first message that is not dead.
+fn first_survivors(
     parts: &Parts,
     view: &View,
     label: &Label,
     items: &[Item],
     scans: &mut BTreeMap<(SpaceId, TopicId), Retained>,
-) -> Result<Vec<bool>, Fault> {
+) -> Result<Vec<Option<u64>>, Fault> {
     match view.catalog.fate(label) {
         // The space is being imported, from a checkpoint after the cutoff.
-        None => return Ok(vec![false; items.len()]),
-        Some(Fate::Gone) => return Ok(vec![true; items.len()]),
+        None => return Ok(items.iter().map(|item| Some(*item.seqs().start())).collect()),
+        Some(Fate::Gone) => return Ok(vec![None; items.len()]),
         Some(Fate::Ask | Fate::RecentUntil(_)) => {}
     }
     let judge = |scan: &Retained| {
         let judge = scan.judge(label, &view.catalog);
-        let is_dead = |item: &Item| match judge(item.position) {
-            Retention::Unknown => None,
-            retention => Some(retention == Retention::Gone),
+        let first_survivor = |item: &Item| {
+            let has_gone = |seq| match judge(Position::new(item.position.life, seq)) {
+                Retention::Unknown => Err(()),
+                retention => Ok(retention == Retention::Gone),
+            };
+            (!has_gone(item.position.seq)?).then(|| blocks::first_survivor(item.seqs(), has_gone)).transpose()
         };
-        items.iter().map(is_dead).collect::<Option<Vec<bool>>>()
+        items.iter().map(first_survivor).collect::<Result<Vec<_>, ()>>().ok()
     };
     if let Some(verdicts) = scans.get(&(label.space, label.topic)).and_then(judge) {
         return Ok(verdicts);

@@ -91,7 +91,7 @@ impl Checkpoints {
         store: &Store,
         migrated: &mut Migrated,
     ) -> Result<(), Error> {
-        let mut loader = Loader::new(store, space);
+        let mut loader = Loader::new(store, space, runnel_proto::versions::FIRST_ROLLING_FORMAT);
         loader.summary(summary)?;
         for entry in self.index.range(keys::records(space)) {
             let (key, value) = entry?;

@@ -12,6 +12,7 @@ use std::sync::Arc;
 use self::disk::MemoryDisk;
 use self::fuse::Fuse;
 use self::index::MemoryIndex;
+use crate::compression::decompress;
 use crate::disk::{Disk, SECTOR_BYTES};
 use crate::error::Error;
 use crate::log::Secret;
@@ -160,10 +161,12 @@ impl Drive {
         self.disk.find_all(bytes)
     }
 
-    /// Whether some bytes are in any file that can be read, or in any key or value of the index, however outdated.
+    /// Whether some bytes are in any file that can be read, compressed or not, or in any key or value of the index, however outdated.
     pub fn has(&self, bytes: &[u8]) -> bool {
         let is_in = |all: &[u8]| all.windows(bytes.len()).any(|window| window == bytes);
-        self.files().iter().any(|(name, _)| self.contents(name).is_ok_and(|all| is_in(&all)))
+        self.files()
+            .iter()
+            .any(|(name, _)| self.contents(name).is_ok_and(|all| is_in(&with_frames_expanded(all))))
             || self.index.any(is_in)
     }
 
@@ -181,6 +184,20 @@ impl Drive {
     pub fn damage_index(&self) {
         self.index.damage();
     }
+}
+
+/// A file's bytes, followed by the content of every zstd frame among them. A search for what should have been erased
+/// needs that, or it would miss whatever is left in a [block](crate::blocks).
+pub fn with_frames_expanded(mut bytes: Vec<u8>) -> Vec<u8> {
+    let magic = zstd::zstd_safe::MAGICNUMBER.to_le_bytes();
+    let starts = Vec::from_iter((0..bytes.len()).filter(|&at| bytes[at..].starts_with(&magic)));
+    for start in starts {
+        let length = zstd::zstd_safe::find_frame_compressed_size(&bytes[start..]).unwrap_or(0);
+        bytes.extend(
+            decompress(&bytes[start..][..length], 1 << 20, &mut Default::default()).unwrap_or_default(),
+        );
+    }
+    bytes
 }
 
 impl Clone for Drive {

@@ -17,6 +17,7 @@ use std::collections::BTreeSet;
 use runnel_model::ids::{LogTime, TopicId};
 use runnel_model::storage::{Done, Room, RoomWanted};
 use runnel_model::summary::Fate;
+use runnel_proto::Position;
 
 use self::agenda::Agenda;
 pub use self::assess::cost;
@@ -25,6 +26,7 @@ pub use self::gauge::Gauge;
 use self::lives::Lives;
 use self::sizes::Sizes;
 use self::sorting::Sorting;
+use crate::blocks;
 use crate::catalog::Catalog;
 use crate::contents::{self, Piece};
 use crate::error::{Error, Fault};
@@ -114,13 +116,13 @@ impl Reclaimer {
         self.remove(parts, kept, &emptied, haul).map(|()| true)
     }
 
-    /// Looks at one window of the log, and [sorts](sorting) it if that pays. Says whether there was one.
+    /// Looks at one window, and [sorts](sorting) it if that pays. Says whether there was one.
     fn sort(&mut self, parts: &Parts, kept: &Kept, done: &mut Vec<Done>) -> Result<bool, Error> {
         let view = parts.ledger.view();
         if !view.index.has_slack() {
             return Ok(false);
         }
-        let Some(window) = self.sorting.next_window(&view)? else { return Ok(false) };
+        let Some(window) = self.sorting.next_window(parts, &view)? else { return Ok(false) };
         let (mut emptied, mut survivors, mut sorted) = (Vec::new(), Haul::default(), Haul::default());
         for segment in window {
             self.evacuating.insert(segment);
@@ -133,6 +135,10 @@ impl Reclaimer {
         if !emptied.is_empty() {
             sorted.append(survivors);
             self.remove(parts, kept, &emptied, sorted)?;
+            // Blocks that have been joined would otherwise be written again with each segment's worth of new ones.
+            if emptied[0].is_kept() {
+                kept.close_any();
+            }
             parts.counters.segments_sorted.add(emptied.len());
         }
         Ok(true)
@@ -342,7 +348,11 @@ fn haul_survivors(
                 Listed::Intact(message)
                     if lives.is_survivor(parts, view, &label, item.position, &message)? =>
                 {
-                    haul.push(label, item.position, &message.0);
+                    let first = blocks::first_survivor(item.seqs(), |seq| {
+                        let at = Position::new(item.position.life, seq);
+                        lives.is_survivor(parts, view, &label, at, &message).map(|survives| !survives)
+                    })?;
+                    haul.push_survivors(parts, (label, item), &message, first)?;
                 }
                 Listed::Intact(_) => {}
                 Listed::Spoilt(message) => spoilt.push(message),

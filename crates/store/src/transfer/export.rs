@@ -31,6 +31,7 @@ use runnel_proto::{NodeId, Position};
 use super::checklist::Checklist;
 use super::chunk::{ChunkWriter, Item, digest};
 use super::scan::{Found, Rider, Scan};
+use crate::blocks::Unpacked;
 use crate::catalog::Catalog;
 use crate::error::{Error, Fault};
 use crate::index::Entries;
@@ -244,6 +245,7 @@ struct Channel {
     life: u64,
     unsent: RangeInclusive<u64>,
     tail: Vec<(u64, Location)>,
+    unpacked: Option<Unpacked>,
 }
 
 impl Source {
@@ -376,6 +378,7 @@ impl Source {
                     life: record.life,
                     unsent: record.first_local()..=record.last,
                     tail: record.tail().collect(),
+                    unpacked: None,
                 });
                 // The record goes as it is stored, not settled, so that only the log ever changes a replica's records.
                 let mut stored = Record::decode(value).map_err(malformed)?;
@@ -405,7 +408,10 @@ impl Channel {
     ) -> Result<bool, Fault> {
         let (key, position) = (Key { topic: self.topic, name: &self.name }, Position::new(self.life, seq));
         let mut finder = Finder::new(&view.catalog, space, key, &self.tail).of_checkpoint();
-        if let Some(message) = finder.find(parts, &*view.index, position)? {
+        finder.unpacked = self.unpacked.take();
+        let found = finder.find(parts, &*view.index, position)?;
+        self.unpacked = finder.unpacked;
+        if let Some(message) = found {
             let message = if message.stored().is_tombstone() { message.no_later_than(time) } else { message };
             chunk.push(Item::Message(seq, &message.0));
             return Ok(true);

@@ -104,7 +104,7 @@ impl Imports {
         &self,
         parts: &Parts,
         kept: &Kept,
-        &storage::Import { space, replaces, may_have_last_copy, chunk: ref bytes }: &storage::Import,
+        &storage::Import { space, replaces, may_have_last_copy, chunk: ref bytes, .. }: &storage::Import,
     ) -> Result<Result<Option<Saved>, Malformed>, Error> {
         let Ok(mut chunk) = Chunk::verify(bytes) else { return Ok(Err(Malformed)) };
         let mut imports = self.open.lock();

@@ -7,6 +7,7 @@ use runnel_model::channel::Key;
 use runnel_model::ids::SpaceId;
 use runnel_model::storage::{Done, Import, Job, JobId};
 use runnel_model::summary::Summary;
+use runnel_proto::versions::BLOCKS_FORMAT;
 
 use super::chunk::{ChunkWriter, Item, digest};
 use crate::error::Error;
@@ -20,12 +21,19 @@ pub struct Loader<'a> {
     space: SpaceId,
     chunk: ChunkWriter,
     chunks: u64,
+    allows_blocks: bool,
 }
 
 impl<'a> Loader<'a> {
-    /// The space must never have been used.
-    pub fn new(store: &'a Store, space: SpaceId) -> Loader<'a> {
-        Loader { store, space, chunk: ChunkWriter::new(0, 0), chunks: 0 }
+    /// The space must never have been used. `format` is that of the cluster which will use it.
+    pub fn new(store: &'a Store, space: SpaceId, format: u32) -> Loader<'a> {
+        Loader {
+            store,
+            space,
+            chunk: ChunkWriter::new(0, 0),
+            chunks: 0,
+            allows_blocks: format >= BLOCKS_FORMAT,
+        }
     }
 
     /// First of all.
@@ -58,7 +66,8 @@ impl<'a> Loader<'a> {
         self.chunks += 1;
         let chunk = std::mem::replace(&mut self.chunk, ChunkWriter::new(0, 0)).finish();
         self.chunk = ChunkWriter::new(digest(&chunk), self.chunks);
-        let import = Import { space: self.space, replaces: SpaceId(0), may_have_last_copy: false, chunk };
+        let Loader { space, allows_blocks, .. } = *self;
+        let import = Import { space, replaces: SpaceId(0), may_have_last_copy: false, allows_blocks, chunk };
         let mut done = Vec::new();
         self.store.run(Job::Import(JobId(0), import), &mut done)?;
         match done.pop() {

@@ -39,7 +39,7 @@ impl Locations {
     /// Takes some messages of one space, and writes the runs that they complete.
     pub fn add(&mut self, space: SpaceId, items: impl Iterator<Item = Item>, writes: &mut Writes) {
         let (waiting, mut complete) = (self.waiting.entry(space).or_default(), Vec::new());
-        for Item { position, location } in items {
+        for Item { position, location, .. } in items {
             let (before, place) = place_of(position);
             let run = waiting.entry(before).or_default();
             (run.addresses[place], run.lengths[place]) = (location.address, location.length);
@@ -108,7 +108,7 @@ fn write(
         whole_runs.extend((!run.is_empty()).then(|| (position(RUN_LENGTH as usize - 1), run)));
         for place in 0..RUN_LENGTH as usize {
             if let Some(location) = partial.take(place) {
-                runs::write_moved(space, Item { position: position(place), location }, writes);
+                runs::write_moved(space, Item::message(position(place), location), writes);
             }
         }
     }
@@ -136,7 +136,7 @@ mod tests {
             let location = |seq: u64| Location { address: Address(seq << 40), length: seq as u32 };
             let (mut locations, mut writes, mut tail) = (Locations::default(), Writes::default(), Run::new());
             for (at, &seq) in seqs.iter().enumerate() {
-                let item = Item { position: Position::new(7, seq), location: location(seq) };
+                let item = Item::message(Position::new(7, seq), location(seq));
                 locations.add(space, [item].into_iter(), &mut writes);
                 locations.shrink_to(if at == flush_at { 0 } else { usize::MAX }, &mut writes);
                 if at == record_at.min(seqs.len() - 1) {

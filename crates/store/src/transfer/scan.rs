@@ -10,7 +10,7 @@
 //! 4. A full inbox halts the scan, so that the riders stay together. A rider that leaves it full is left behind, and
 //!    visits what it has missed later.
 //!
-//! The scan promises nothing. It passes over what is damaged or has been moved, and the export then finds each message that
+//! The scan promises nothing. It passes over what is damaged, moved or in a block, and the export then finds each message that
 //! has no tick by its position.
 
 use std::collections::{BTreeSet, VecDeque};
@@ -238,6 +238,10 @@ impl Visit {
     }
 
     fn list(&mut self, piece: &EncodedPiece, catalog: &Catalog) -> Result<(), Error> {
+        // Unpacked, a span of blocks would overflow every inbox. By position, a block takes only one read anyway.
+        if piece.has_blocks() {
+            return Ok(());
+        }
         let heirs = Vec::from_iter(catalog.heirs_of_piece(&piece.label));
         for (place, rider) in self.riders.iter().enumerate() {
             let Some(rider) = rider else { continue };
@@ -283,7 +287,7 @@ impl Visit {
 impl Portion {
     fn deliver(self, parts: &Parts) {
         let mut span = self.read.run(parts);
-        for (Item { position, location }, line, place) in self.wanted {
+        for (Item { position, location, .. }, line, place) in self.wanted {
             if let (Some(message), Some(rider)) =
                 (span.take(location).and_then(Verified::intact), &self.riders[place])
             {

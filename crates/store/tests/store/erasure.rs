@@ -15,7 +15,7 @@ use crate::rig::{HISTORY, IDLE, Rig, SPACE, TINY, random, read_messages, run, ti
 const SECRET: &str = "secret-diagnosis";
 
 /// Plays the broker's part in a pass. Gives the last report, which has an obstacle if the pass has not ended.
-fn try_to_erase(rig: &mut Rig) -> Result<ErasureReport, Error> {
+pub fn try_to_erase(rig: &mut Rig) -> Result<ErasureReport, Error> {
     order_erasure(rig);
     pursue_erasure(rig)
 }
@@ -218,7 +218,13 @@ fn a_transfer_from_before_the_cutoff_delays_its_sender_and_sets_its_receiver_bac
             Export { space: SPACE, to: runnel_proto::NodeId(2), transfer: 1, chunk, is_urgent: false },
         );
         let Done::Exported(_, Some(chunk)) = run(&sender.store, export).unwrap() else { break };
-        let import = Import { space: SpaceId(10), replaces: SpaceId(0), may_have_last_copy: false, chunk };
+        let import = Import {
+            space: SpaceId(10),
+            replaces: SpaceId(0),
+            may_have_last_copy: false,
+            allows_blocks: true,
+            chunk,
+        };
         run(&receiver.store, Job::Import(JobId(0), import)).unwrap();
     }
     assert_eq!(try_to_erase(&mut sender).unwrap().obstacle, Obstacle::Transfer);

@@ -1,6 +1,7 @@
 //! The whole store, driven as a broker drives it, through crashes, damage and a full disk.
 
 mod background;
+mod blocks;
 mod erasure;
 mod folder;
 mod formats;

@@ -47,7 +47,7 @@ pub fn repair_from(store: &Store, space: SpaceId, source: &Store) -> Result<u64,
     }
 }
 
-fn scrub(store: &Store) -> Vec<Done> {
+pub fn scrub(store: &Store) -> Vec<Done> {
     let mut done = Vec::new();
     while store.scrub(&mut done).unwrap() {}
     done

@@ -85,7 +85,7 @@ impl Shard {
         Shard { summary, records: BTreeMap::new(), bodies: BTreeMap::new() }
     }
 
-    fn settled(&self, name: &str) -> Record {
+    pub fn settled(&self, name: &str) -> Record {
         let mut record = self.records.get(name).cloned().unwrap_or_default();
         record.settle(&self.summary.topics[0], self.summary.time, |_| true);
         record
@@ -173,6 +173,7 @@ pub struct Rig {
     /// Goes with every checkpoint.
     pub erasure: ErasureOrder,
     pub allows_sorting: bool,
+    pub allows_blocks: bool,
     /// So many of a hundred messages are nameless. The same sends choose the same ones in every rig.
     pub nameless_percent: u64,
     changed: BTreeSet<String>,
@@ -195,6 +196,7 @@ impl Rig {
             last_entry,
             erasure,
             allows_sorting: false,
+            allows_blocks: true,
             nameless_percent: 50,
             changed,
             changes,
@@ -223,18 +225,25 @@ impl Rig {
     }
 
     pub fn send(&mut self, name: &str, length: usize) -> Position {
-        self.store_message(name, length, false)
+        self.store_message(name, self.usual_body(name, length), false)
+    }
+
+    pub fn send_body(&mut self, name: &str, body: impl Into<Bytes>) -> Position {
+        self.store_message(name, body.into(), false)
+    }
+
+    fn usual_body(&self, name: &str, length: usize) -> Bytes {
+        let text = format!("{name} {} {} ", self.shard.summary.lives, self.shard.settled(name).last);
+        text.bytes().cycle().take(length).collect()
     }
 
     /// Stores a tombstone in the place of such a message, as format 5 did.
     pub fn send_tombstone(&mut self, name: &str, length: usize) -> Position {
-        self.store_message(name, length, true)
+        self.store_message(name, self.usual_body(name, length), true)
     }
 
-    fn store_message(&mut self, name: &str, length: usize, is_tombstone: bool) -> Position {
+    fn store_message(&mut self, name: &str, body: Bytes, is_tombstone: bool) -> Position {
         let (mut record, summary) = (self.shard.settled(name), &mut self.shard.summary);
-        let body: Bytes =
-            format!("{name} {} {} ", summary.lives, record.last).bytes().cycle().take(length).collect();
         let mut bytes = Vec::new();
         let send = wire::Send { body: body.clone(), headers: Vec::new() };
         if is_tombstone {
@@ -340,6 +349,7 @@ impl Rig {
             changes: vec![changes],
             erasure: self.erasure,
             allows_sorting: self.allows_sorting,
+            allows_blocks: self.allows_blocks,
             ..Checkpoint::default()
         };
         run(&self.store, Job::Checkpoint(checkpoint))?;

@@ -15,6 +15,7 @@ const ROUNDS: usize = 100;
 /// Conversations whose messages lie too far apart to be read together.
 fn interleaved(drive: &Drive, history: u64) -> Rig {
     let mut rig = Rig::new(drive.open(OPTIONS).unwrap(), history, history);
+    rig.allows_blocks = false;
     for _ in 0..ROUNDS {
         (0..CHANNELS).for_each(|at| _ = rig.send(&format!("chat-{at}"), 200));
         rig.sync().unwrap();
@@ -64,9 +65,15 @@ fn neither_a_short_history_is_sorted_nor_a_log_that_is_being_exported() {
 
 #[test]
 fn a_crash_at_any_change_of_sorting_loses_nothing() {
+    crash_at_every_change(false);
+    crash_at_every_change(true);
+}
+
+fn crash_at_every_change(allows_blocks: bool) {
     for cut in 0.. {
         let drive = Drive::new(cut);
         let mut rig = interleaved(&drive, 24 * HOUR);
+        rig.allows_blocks = allows_blocks;
         allow_sorting(&mut rig);
         drive.fail_after(Some(cut));
         let has_ended = tidy(&rig.store).is_ok();

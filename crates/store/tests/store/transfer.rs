@@ -37,16 +37,38 @@ fn export_to(to: NodeId, store: &Store, transfer: u64, chunk: u64) -> Option<Byt
     chunk
 }
 
-fn export_all(store: &Store) -> Vec<Bytes> {
+pub fn export_all(store: &Store) -> Vec<Bytes> {
     (0..).map_while(|chunk| export(store, 1, chunk)).collect()
 }
 
 fn import(store: &Store, space: SpaceId, chunk: &Bytes) -> Result<Result<Option<Saved>, Malformed>, Error> {
-    let import = Import { space, replaces: SPACE, may_have_last_copy: true, chunk: chunk.clone() };
+    let import = Import {
+        space,
+        replaces: SPACE,
+        may_have_last_copy: true,
+        allows_blocks: true,
+        chunk: chunk.clone(),
+    };
     run_import(store, import)
 }
 
-fn run_import(store: &Store, import: Import) -> Result<Result<Option<Saved>, Malformed>, Error> {
+/// As in format 8, for the tests that count on where and how large the copy's messages are.
+fn import_unpacked(
+    store: &Store,
+    space: SpaceId,
+    chunk: &Bytes,
+) -> Result<Result<Option<Saved>, Malformed>, Error> {
+    let import = Import {
+        space,
+        replaces: SPACE,
+        may_have_last_copy: true,
+        allows_blocks: false,
+        chunk: chunk.clone(),
+    };
+    run_import(store, import)
+}
+
+pub fn run_import(store: &Store, import: Import) -> Result<Result<Option<Saved>, Malformed>, Error> {
     let mut done = Vec::new();
     store.run(Job::Import(JobId(0), import), &mut done)?;
     done.retain(|done| !matches!(done, Done::DamagedMessages(_)));
@@ -55,7 +77,7 @@ fn run_import(store: &Store, import: Import) -> Result<Result<Option<Saved>, Mal
 }
 
 /// With background work between the chunks.
-fn import_all(store: &Store, space: SpaceId, chunks: &[Bytes]) -> Result<Saved, Error> {
+pub fn import_all(store: &Store, space: SpaceId, chunks: &[Bytes]) -> Result<Saved, Error> {
     let mut saved = None;
     for chunk in chunks {
         assert!(saved.is_none());
@@ -129,7 +151,8 @@ fn a_copy_that_does_not_fit_is_refused_before_it_takes_the_reserve() {
     let capacity = RESERVE + chunks.iter().map(|chunk| chunk.len() as u64).sum::<u64>() / 2;
     drive.set_capacity(capacity);
     let store = drive.open(Options { min_free_bytes: 2 * RESERVE, ..TINY }).unwrap().store;
-    let taken = chunks.iter().take_while(|chunk| import(&store, COPY, chunk).unwrap().is_ok()).count();
+    let taken =
+        chunks.iter().take_while(|chunk| import_unpacked(&store, COPY, chunk).unwrap().is_ok()).count();
     assert!((1..chunks.len()).contains(&taken));
     assert!(drive.used_bytes() <= capacity - RESERVE);
 }
@@ -479,7 +502,8 @@ fn a_tombstone_replaces_no_last_copy_that_the_receiver_merely_cannot_read() {
         let address = received.address.0;
         drives[1].spoil_sector(&format!("{:010}.log", address >> 32), u64::from(address as u32));
         let is_installed = export_all(&voter.store).into_iter().any(|chunk| {
-            let import = Import { space: COPY, replaces: SPACE, may_have_last_copy, chunk };
+            let import =
+                Import { space: COPY, replaces: SPACE, may_have_last_copy, allows_blocks: true, chunk };
             matches!(run_import(&learner.store, import).unwrap(), Ok(Some(_)))
         });
         assert_eq!(is_installed, !may_have_last_copy);
@@ -590,7 +614,7 @@ const ROOMY: Options = Options { chunk_bytes: 4 << 10, ..TINY };
 /// Imports the same chunks into several spaces in turns, with commits in between as a node's other threads make them.
 fn import_side_by_side(store: &Store, spaces: &[SpaceId], chunks: &[Bytes]) -> Result<(), Error> {
     for (chunk, &space) in chunks.iter().flat_map(|chunk| std::iter::repeat(chunk).zip(spaces)) {
-        import(store, space, chunk)?.expect("a sound chunk is taken");
+        import_unpacked(store, space, chunk)?.expect("a sound chunk is taken");
         if store.has_imports_to_commit() {
             store.commit_imports()?;
         }
