@@ -42,7 +42,7 @@ counters! {
     index_entries_dropped, index_sweeps, index_scrubs,
     segments_assessed, segments_reclaimed, segments_recycled, segments_rehashed, segments_sorted,
     relocated_messages, relocated_bytes, moved_reads, exported_bytes, exports_passed_over, exports_scanned,
-    blocks_written, block_bytes, packed_messages, blocks_unpacked, blocks_cut,
+    blocks_written, block_bytes, packed_messages, blocks_unpacked, blocks_cut, damaged_block_reads,
     imported_bytes, scrubbed_bytes, repaired_messages,
     records_scanned, erasure_passes, erasure_judged_segments, erased_messages, erasure_written_bytes,
 }

@@ -335,6 +335,7 @@ impl Listed {
             Err(Fault::Disk(error)) => return Err(error),
             Err(_) => None,
         };
+        parts.counters.damaged_block_reads.add(item.is_block().into());
         Ok(Listed::Spoilt(Spoilt { label, item, stored_tombstone }))
     }
 }

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use futures_util::future::try_join_all;
 use runnel_client::{Channel, Client, Header, NodeId, TopicChange};
+use runnel_store::memory::with_frames_expanded;
 use serde_json::json;
 
 use crate::harness::*;
@@ -21,7 +22,9 @@ fn files_with(folder: &Path, text: &str) -> Vec<PathBuf> {
     let has_text = |bytes: Vec<u8>| bytes.windows(text.len()).any(|window| window == text.as_bytes());
     let search = |path: PathBuf| match path.is_dir() {
         true => files_with(&path, text),
-        false => Vec::from_iter(fs::read(&path).is_ok_and(has_text).then_some(path)),
+        false => {
+            Vec::from_iter(fs::read(&path).map(with_frames_expanded).is_ok_and(has_text).then_some(path))
+        }
     };
     paths.flat_map(search).collect()
 }

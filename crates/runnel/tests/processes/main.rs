@@ -11,6 +11,7 @@ mod audit_log;
 mod backups;
 mod bad_input;
 mod batches;
+mod blocks;
 mod bounds;
 mod bursts;
 mod calls;

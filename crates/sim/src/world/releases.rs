@@ -105,6 +105,10 @@ impl World {
         }
         let (is_stamped, starts, is_active) =
             (self.is_stamped(id), self.starts(id), self.cluster.format() == NEW);
+        if !(is_stamped && is_active) {
+            let blocks = self.store_counter(id, "blocks_written");
+            assert_eq!(blocks, Some(0), "node {id} has written blocks where the old release may still run");
+        }
         let broker = &mut self.process_mut(id).expect("it is running").broker;
         if broker.unreadable_format().is_some() {
             self.coverage.add("upgrade", "an old node stops", 1);

@@ -132,7 +132,7 @@ fn seeds_with_two_releases_keep_every_promise_and_end_their_upgrade() {
     let families = [(0, 80), (CHANGING, 32), (STREAMING, 16), (DAMAGING, 16), (COLD + SPLITTING, 16)];
     let campaign = simulate_all(&families.map(|(first, count)| UPGRADING + first..UPGRADING + first + count));
     assert!(campaign.failures.is_empty(), "{:#?}", campaign.failures);
-    for branch in ["upgrade: finalized in a storm", "upgrade: an old node stops"] {
+    for branch in ["upgrade: finalized in a storm", "upgrade: an old node stops", "store: blocks_written"] {
         assert!(campaign.coverage.count(branch) > 0, "{branch}");
     }
 }
