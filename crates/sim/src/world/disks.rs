@@ -96,6 +96,7 @@ impl World {
 
     /// Hands to the disk what a turn has left for it.
     pub(super) fn start_disk_work(&mut self, id: NodeId, jobs: Vec<(Job, Option<Ticket>)>) {
+        let packs_blocks = self.setup.packs_blocks;
         let process = self.process_mut(id).expect("it is running");
         let (storage, mut events) = (&mut process.storage, Vec::new());
         storage.seal();
@@ -105,7 +106,12 @@ impl World {
         let has_fork =
             |job: &Job| matches!(job, Job::Checkpoint(it) if it.changes.iter().any(|it| it.fork.is_some()));
         let has_split = jobs.iter().any(|(job, _)| has_fork(job));
-        for (job, ticket) in jobs {
+        for (mut job, ticket) in jobs {
+            match &mut job {
+                Job::Checkpoint(checkpoint) => checkpoint.allows_blocks &= packs_blocks,
+                Job::Import(_, import) => import.allows_blocks &= packs_blocks,
+                _ => {}
+            }
             match job {
                 Job::Checkpoint(_) | Job::Import(..) | Job::Repair(..) => storage.writes.push_back(job),
                 Job::Cold(id, job) => events.push(DiskEvent::Cold(id, job, ticket)),

@@ -1,6 +1,7 @@
 //! Seeds drawn at random, and scripts of the cases that have broken this broker or others.
 
 mod availability;
+mod blocks;
 mod cast;
 mod catching_up;
 mod cold_history;

@@ -18,8 +18,9 @@ fn old() -> Subject {
 }
 
 /// Like [`play_so_often`], but any number of disks may be damaged, and `old` is not read back, since it may be lost.
+/// No message is packed, since they are damaged by their text.
 fn play_with_bad_disks(nodes: u32, script: impl Fn(&mut World, ClientId, &Bytes)) {
-    let setup = |seed| Setup { nodes, ..with_short_memory(seed) };
+    let setup = |seed| Setup { nodes, packs_blocks: false, ..with_short_memory(seed) };
     play_so_often(8, setup, |world, client| {
         world.harms_any_disk = true;
         let body = old_body(world, client);

@@ -17,6 +17,7 @@
 pub mod packing;
 pub mod places;
 
+use std::cell::RefCell;
 use std::ops::{Range, RangeInclusive};
 
 use bytes::Bytes;
@@ -63,9 +64,14 @@ impl<'a> Block<'a> {
         content_bytes(self.frame).unwrap_or(MAX_PLAIN_BYTES)
     }
 
+    fn plain(&self) -> Option<Vec<u8>> {
+        // A new one asks the processor for its features, which in a virtual machine takes longer than a block does.
+        thread_local!(static DECOMPRESSOR: RefCell<Decompressor<'static>> = RefCell::default());
+        DECOMPRESSOR.with_borrow_mut(|decompressor| decompress(self.frame, 2 * MAX_PLAIN_BYTES, decompressor))
+    }
+
     pub fn unpack(&self) -> Result<Unpacked, Malformed> {
-        let plain =
-            decompress(self.frame, 2 * MAX_PLAIN_BYTES, &mut Decompressor::default()).ok_or(Malformed)?;
+        let plain = self.plain().ok_or(Malformed)?;
         let (mut reader, mut time) = (Reader(&plain), LogTime::default());
         let mut messages = Vec::with_capacity(self.count as usize);
         while !reader.is_empty() {

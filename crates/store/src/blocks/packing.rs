@@ -2,10 +2,10 @@
 
 use runnel_model::message::Stored;
 use runnel_proto::Position;
-use zstd::bulk::{Compressor, Decompressor};
+use zstd::bulk::Compressor;
 
 use super::{Block, Draft, MAX_MESSAGES, MAX_PLAIN_BYTES};
-use crate::compression::{compressor, decompress};
+use crate::compression::compressor;
 use crate::contents::Label;
 use crate::kept::Load;
 use crate::parts::Parts;
@@ -83,6 +83,5 @@ fn join(group: &[Load], compressor: &mut Compressor) -> Option<Load> {
     let bytes = Some(draft.finish(sibling, compressor)).filter(|bytes| bytes.len() <= most_bytes)?;
     let block = Load { label, position: last.position, count: draft.count, bytes };
     // The messages' own checksums end here, so the block must be seen to hold what they covered.
-    let plain = decompress(block.block()?.frame, 2 * MAX_PLAIN_BYTES, &mut Decompressor::default())?;
-    (plain == draft.plain).then_some(block)
+    (block.block()?.plain()? == draft.plain).then_some(block)
 }

@@ -1,12 +1,12 @@
 //! A channel's messages are packed into blocks, and every promise about a message holds for those in a block.
 
 use runnel_model::ids::SpaceId;
-use runnel_model::storage::{Done, Import, Job, JobId, Missing, Read};
+use runnel_model::storage::{Done, Import, Job, JobId, Log, Missing, Read};
 use runnel_proto::wire::erasure_status::Obstacle;
 use runnel_store::memory::Drive;
 use runnel_store::{Error, Options, Store};
 
-use crate::erasure::{erase, pursue_erasure, try_to_erase};
+use crate::erasure::{erase, order_erasure, pursue_erasure, try_to_erase};
 use crate::repair::{repair_from, scrub};
 use crate::rig::{Rig, SPACE, TINY, counter, random, read_messages, run, tidy};
 use crate::transfer::{export_all, import_all, run_import};
@@ -216,6 +216,52 @@ fn reclaiming_leaves_the_dead_messages_of_a_block_behind() {
     (0..100).for_each(|_| _ = tidy(&rig.store).unwrap());
     assert_eq!((rig.check(), rig.counter("blocks_cut")), (170, 1));
     assert!(drive.files().iter().all(|(name, _)| name != FIRST_KEPT));
+}
+
+#[test]
+fn a_block_stays_for_its_newest_messages_and_for_its_unread_ones() {
+    for are_read in [false, true] {
+        let mut rig = rig_on(&Drive::new(0), TINY);
+        stream(&mut rig, 1, 5, "early");
+        rig.checkpoint().unwrap();
+        rig.wait(if are_read { 20 * HOUR } else { 0 });
+        (0..5).for_each(|number| _ = rig.send_body("chat-0", chunk("late", number)));
+        if are_read {
+            rig.commit("chat-0");
+        }
+        rig.checkpoint().unwrap();
+        move_on(&mut rig, TINY);
+        tidy(&rig.store).unwrap();
+        assert_eq!(["blocks_written", "packed_messages"].map(|name| rig.counter(name)), [1, 10]);
+        rig.wait(if are_read { 6 * HOUR } else { 2 * HISTORY });
+        erase(&mut rig);
+        assert_eq!(rig.check(), 5);
+    }
+}
+
+#[test]
+fn erasure_waits_for_room_to_cut_a_block() {
+    let drive = Drive::new(0);
+    let mut rig = packed(&drive);
+    erase(&mut rig);
+    age(&mut rig);
+    order_erasure(&mut rig);
+    let mut news = Vec::new();
+    for _ in 0..3 {
+        drive.set_capacity(u64::MAX);
+        if let Some(Done::Erasure(report)) = news.last() {
+            rig.buffer.leave_segment(report.log_end);
+        }
+        rig.note_replay_start();
+        rig.checkpoint().unwrap();
+        drive.set_capacity(drive.used_bytes());
+        while rig.store.erase(&mut news).unwrap() {}
+    }
+    assert!(matches!(news.last(), Some(Done::Erasure(it)) if it.obstacle == Obstacle::Room), "{news:?}");
+    assert_eq!(rig.check(), PACKED_MESSAGES - 30);
+    drive.set_capacity(u64::MAX);
+    assert_eq!(pursue_erasure(&mut rig).unwrap().erased_before, rig.erasure.cutoff);
+    assert!(!drive.has(b"secret"));
 }
 
 /// A replica of the same messages, whose blocks a transfer has cut elsewhere.
