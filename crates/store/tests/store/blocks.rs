@@ -11,17 +11,17 @@ use crate::repair::{repair_from, scrub};
 use crate::rig::{Rig, SPACE, TINY, counter, random, read_messages, run, tidy};
 use crate::transfer::{export_all, import_all, run_import};
 
-const HOUR: u64 = 3_600_000;
-const HISTORY: u64 = 24 * HOUR;
-const FIRST_KEPT: &str = "0000000000.kept";
+pub const HOUR: u64 = 3_600_000;
+pub const HISTORY: u64 = 24 * HOUR;
+pub const FIRST_KEPT: &str = "0000000000.kept";
 
-fn rig_on(drive: &Drive, options: Options) -> Rig {
+pub fn rig_on(drive: &Drive, options: Options) -> Rig {
     let mut rig = Rig::new(drive.open(options).unwrap(), 10 * HISTORY, HISTORY);
     rig.allows_sorting = true;
     rig
 }
 
-fn chunk(text: &str, number: u64) -> String {
+pub fn chunk(text: &str, number: u64) -> String {
     format!(
         r#"{{"type":"text-delta","id":"msg_01XFDUDYJgAACzvnptvVoYEL","delta":" {text}{}"}}"#,
         number % 997
@@ -29,7 +29,7 @@ fn chunk(text: &str, number: u64) -> String {
 }
 
 /// Streams so many chunks to each of some channels at once, and reads them.
-fn stream(rig: &mut Rig, channels: usize, chunks: u64, text: &str) {
+pub fn stream(rig: &mut Rig, channels: usize, chunks: u64, text: &str) {
     for number in 0..chunks {
         for name in (0..channels).map(|at| format!("chat-{at}")) {
             rig.send_body(&name, chunk(text, number));
@@ -41,7 +41,7 @@ fn stream(rig: &mut Rig, channels: usize, chunks: u64, text: &str) {
 }
 
 /// Moves the log on by a whole window, with messages that soon go, so that all earlier ones may be sorted.
-fn move_on(rig: &mut Rig, options: Options) {
+pub fn move_on(rig: &mut Rig, options: Options) {
     for _ in 0..8 {
         rig.send("filler", options.segment_bytes as usize);
         rig.sync().unwrap();
@@ -52,7 +52,7 @@ fn move_on(rig: &mut Rig, options: Options) {
 }
 
 /// Three channels, whose first blocks each begin with 10 messages that leave the history long before the others.
-fn packed(drive: &Drive) -> Rig {
+pub fn packed(drive: &Drive) -> Rig {
     let mut rig = rig_on(drive, TINY);
     stream(&mut rig, 3, 10, "secret");
     rig.wait(20 * HOUR);
@@ -63,10 +63,10 @@ fn packed(drive: &Drive) -> Rig {
     assert!(rig.counter("packed_messages") >= 3 * 20);
     rig
 }
-const PACKED_MESSAGES: usize = 3 * 180;
+pub const PACKED_MESSAGES: usize = 3 * 180;
 
 /// Lets the first messages of [`packed`] die.
-fn age(rig: &mut Rig) {
+pub fn age(rig: &mut Rig) {
     rig.wait(6 * HOUR);
     rig.checkpoint().unwrap();
     assert_eq!(rig.check(), PACKED_MESSAGES - 30);
@@ -265,7 +265,7 @@ fn erasure_waits_for_room_to_cut_a_block() {
 }
 
 /// A replica of the same messages, whose blocks a transfer has cut elsewhere.
-fn copy_of(rig: &Rig) -> std::sync::Arc<Store> {
+pub fn copy_of(rig: &Rig) -> std::sync::Arc<Store> {
     let copy = Drive::new(1).open(TINY).unwrap().store;
     import_all(&copy, SPACE, &export_all(&rig.store)).unwrap();
     assert!(counter(&copy, "blocks_written") > 0);

@@ -2,6 +2,7 @@
 
 mod background;
 mod blocks;
+mod blocks_under_faults;
 mod erasure;
 mod folder;
 mod formats;
