@@ -13,7 +13,8 @@ use parking_lot::Mutex;
 use runnel_model::message::{Address, Location, Stored};
 use runnel_proto::Position;
 
-use crate::blocks::{Block, packing, places};
+use crate::blocks::places::{self, Place};
+use crate::blocks::{Block, packing};
 use crate::catalog::Catalog;
 use crate::contents::{Item, Label, Packer};
 use crate::disk::File;
@@ -49,6 +50,11 @@ impl Load {
 
     pub fn block(&self) -> Option<Block<'_>> {
         (self.count > 0).then(|| Block::of(self.stored()))?
+    }
+
+    /// About what it has before compression.
+    pub fn plain_bytes(&self) -> u64 {
+        self.block().map_or(self.bytes.len() as u64, |it| it.plain_bytes())
     }
 
     /// The position that `next` has if its messages follow this one's.
@@ -216,6 +222,8 @@ impl Kept {
         change: impl Fn(&mut Catalog),
     ) -> Result<(), Error> {
         haul.pack(parts);
+        let plain_sizes =
+            Vec::from_iter(haul.messages.iter().filter(|it| it.count > 0).map(Load::plain_bytes));
         let mut writing = self.writing.lock();
         let mut placed = writing.store(parts, haul)?;
         let _committing = self.committing.lock();
@@ -225,10 +233,12 @@ impl Kept {
         placed.iter().for_each(|&(label, item)| packer.add(label, item, &mut writes));
         packer.finish(&mut writes);
         let end = placed.last().map(|(_, it)| Address(it.location.address.0 + u64::from(it.location.length)));
-        let blocks = Vec::from_iter(placed.extract_if(.., |(_, item)| item.is_block()));
+        let blocks = placed.extract_if(.., |(_, item)| item.is_block()).zip(plain_sizes);
+        let blocks =
+            Vec::from_iter(blocks.map(|((label, block), plain_bytes)| (label, Place { block, plain_bytes })));
         places::write(&parts.ledger.view(), &blocks, &mut writes)?;
         locate(&placed, &mut writes);
-        for (_, block) in blocks {
+        for (_, Place { block, .. }) in blocks {
             parts.counters.blocks_written.add(1);
             parts.counters.block_bytes.add(block.location.length as usize);
             parts.counters.packed_messages.add(block.count as usize);

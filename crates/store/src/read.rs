@@ -19,10 +19,9 @@ use runnel_model::storage::{EntryHeader, List, Missing, REPAIR_BATCH, Read, Reco
 use runnel_proto::limits::window_cost;
 use runnel_proto::{Position, wire};
 
-use crate::blocks::places::PlaceReader;
+use crate::blocks::places::{Place, PlaceReader};
 use crate::blocks::{Block, Unpacked};
 use crate::catalog::Catalog;
-use crate::contents::Item;
 use crate::error::{Error, Fault};
 use crate::index::Snapshot;
 use crate::keys::{self, IndexKey};
@@ -415,9 +414,12 @@ impl<'a> Finder<'a> {
             };
             if location.is_none() {
                 // Blocks come first, since one lookup settles all of their messages.
-                location = match self.blocks.find(runs, self.home(at), at)?.filter(|it| exists(&it.location))
+                location = match self
+                    .blocks
+                    .find(runs, self.home(at), at)?
+                    .filter(|it| exists(&it.block.location))
                 {
-                    Some(block) => {
+                    Some(Place { block, .. }) => {
                         (self.plan.through, rest_of_run) = (block.position.seq, Run::new().into_iter());
                         Some(block.location)
                     }
@@ -533,14 +535,22 @@ impl<'a> Finder<'a> {
         self.has_met_bad_sector
     }
 
-    /// A message's length, which a move does not change. A run is dropped once all its messages have moved. The index does
-    /// not know the length of a packed message, so that counts at its share of its block.
+    /// A message's length, which a move does not change. A run is dropped once all its messages have moved. A packed
+    /// message counts at the average length in its block, with its name.
     fn length(&mut self, parts: &Parts, runs: &dyn Snapshot, at: Position) -> Result<Option<u32>, Error> {
-        let item = match self.first_written(runs, at)? {
-            None => last_moved(&*parts.ledger.view().index, self.home(at), at)?,
-            Some(location) => Some(Item::message(at, location)),
+        if let Some(location) = self.first_written(runs, at)? {
+            return Ok(Some(location.length));
+        }
+        let index = parts.ledger.view().index;
+        let location = moved_to(&*index, self.home(at), at)?;
+        let packed = self.blocks.find(runs, self.home(at), at)?;
+        let Some(Place { block, plain_bytes }) = packed.filter(|it| Some(it.block.location) == location)
+        else {
+            return Ok(location.map(|it| it.length));
         };
-        Ok(item.map(|it| it.location.length.div_ceil(it.count.max(1))))
+        // In a block, a gap in time and a length stand for a message's head, which is all that a tombstone has.
+        let head = Verified::tombstone(self.key, self.catalog.now()).0.len() as u32;
+        Ok(Some(head + (plain_bytes as u32 / block.count).saturating_sub(2)))
     }
 
     fn known(&self, at: Position) -> Option<Location> {
@@ -557,13 +567,8 @@ impl<'a> Finder<'a> {
 
 /// Where a message lies since it was last moved, alone, with its run or in a block. Each move is to a higher address.
 pub fn moved_to(index: &dyn Snapshot, home: SpaceId, at: Position) -> Result<Option<Location>, Error> {
-    Ok(last_moved(index, home, at)?.map(|item| item.location))
-}
-
-fn last_moved(index: &dyn Snapshot, home: SpaceId, at: Position) -> Result<Option<Item>, Error> {
-    let packed = PlaceReader::default().find(index, home, at)?;
+    let packed = PlaceReader::default().find(index, home, at)?.map(|it| it.block.location);
     let alone = run_at(index, IndexKey::Moved(home, at))?.pop();
     let together = moved_together(index, home, at)?.first().copied();
-    let unpacked = alone.into_iter().chain(together).map(|location| Item::message(at, location));
-    Ok(unpacked.chain(packed).max_by_key(|item| item.location.address))
+    Ok(alone.into_iter().chain(together).chain(packed).max_by_key(|location| location.address))
 }

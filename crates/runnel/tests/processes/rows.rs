@@ -7,6 +7,7 @@ use futures_util::future::try_join_all;
 use runnel_auth::Quota;
 use runnel_bench::cluster::disk;
 use runnel_client::{Append, Bytes, Client, Code, NodeId, Position, wire};
+use runnel_store::memory::with_frames_expanded;
 
 use crate::harness::backups::back_up;
 use crate::harness::bucket::{BUCKET, Bucket};
@@ -58,7 +59,11 @@ impl Stream {
         let secrets = || self.sent.iter().map(|(_, body)| &body[..]).chain([self.name.as_bytes()]);
         let has_secret = |bytes: Vec<u8>| secrets().any(|it| memchr::memmem::find(&bytes, it).is_some());
         let files = cluster.nodes().flat_map(|node| disk::files(&cluster.folder(node)));
-        files.filter(|file| !file.ends_with("reserve") && fs::read(file).is_ok_and(has_secret)).collect()
+        files
+            .filter(|file| {
+                !file.ends_with("reserve") && fs::read(file).map(with_frames_expanded).is_ok_and(has_secret)
+            })
+            .collect()
     }
 }
 

@@ -34,7 +34,7 @@ use crate::read::Verified;
 /// No block crosses a multiple of this, so the block of a message has one possible key.
 const MAX_MESSAGES: u64 = 1_024;
 /// About the most that a block has before compression. A read of one message unpacks all of it.
-const MAX_PLAIN_BYTES: u64 = 64 << 10;
+pub const MAX_PLAIN_BYTES: u64 = 64 << 10;
 /// 2^32 as a number. A message has its count of headers there, which is at most `u32::MAX`.
 const MARK: [u8; 5] = [0x80, 0x80, 0x80, 0x80, 0x10];
 
@@ -60,7 +60,7 @@ impl<'a> Block<'a> {
         self.first.seq..=self.first.seq + u64::from(self.count) - 1
     }
 
-    fn plain_bytes(&self) -> u64 {
+    pub fn plain_bytes(&self) -> u64 {
         content_bytes(self.frame).unwrap_or(MAX_PLAIN_BYTES)
     }
 

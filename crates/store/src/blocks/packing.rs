@@ -40,13 +40,13 @@ pub fn pack(parts: &Parts, loads: Vec<Load>) -> Vec<Load> {
 
 /// How many of the first loads may share a block.
 fn group_length(loads: &[Load]) -> usize {
-    let plain_bytes = |load: &Load| load.block().map_or(load.bytes.len() as u64, |it| it.plain_bytes());
     let mut bytes = None;
     let mut goes_on = |one: &Load, next: &Load| {
         let is_next = (next.label.space, next.position) == (one.label.space, one.position_after(next))
             && !one.position.seq.is_multiple_of(MAX_MESSAGES);
         is_next
-            && *bytes.insert(bytes.unwrap_or_else(|| plain_bytes(one)) + plain_bytes(next)) <= MAX_PLAIN_BYTES
+            && *bytes.insert(bytes.unwrap_or_else(|| one.plain_bytes()) + next.plain_bytes())
+                <= MAX_PLAIN_BYTES
     };
     1 + loads.windows(2).take_while(|pair| goes_on(&pair[0], &pair[1])).count()
 }

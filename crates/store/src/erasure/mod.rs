@@ -244,7 +244,7 @@ impl Pass {
             }
             self.unzeroed = std::mem::take(&mut self.striking).commit(cx.parts, cx.kept, &self.stuck)?.into();
         } else if !self.stuck.is_empty() || !self.uncut.is_empty() {
-            self.unjudged.extend(self.uncut.drain(..));
+            (self.unjudged, self.topics) = (self.uncut.drain(..).collect(), None);
             self.unzeroed = self.stuck.drain(..).map(Struck::earlier).collect();
             return Ok(Obstacle::Damage);
         } else {

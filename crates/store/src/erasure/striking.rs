@@ -52,6 +52,8 @@ pub struct Striking {
     haul: Haul,
     segments: Vec<Struck>,
     location_bytes: usize,
+    /// One of `segments` still has dead messages, in a block that awaits a repair.
+    is_incomplete: bool,
 }
 
 impl Striking {
@@ -74,7 +76,7 @@ impl Striking {
     }
 
     /// Judges a segment's messages, or `only` those of some topics. It adds the scans that it lacks to `scans`. Gives false
-    /// and strikes nothing if a block must be cut that awaits a repair.
+    /// if it has left a block uncut, because that awaits a repair.
     pub fn judge(
         &mut self,
         parts: &Parts,
@@ -84,56 +86,70 @@ impl Striking {
         scans: &mut BTreeMap<(SpaceId, TopicId), Retained>,
     ) -> Result<bool, Fault> {
         parts.counters.erasure_judged_segments.add(1);
-        let (mut dead, mut changed, mut surviving_bytes) = (Vec::new(), Vec::new(), 0);
-        let (mut survivors, mut spoilt) = (Haul::default(), Vec::new());
+        let (mut dead, mut pieces, mut erased) = (Vec::new(), Vec::new(), 0);
+        let (mut survivors, mut spoilt, mut unreadable) = (Haul::default(), Vec::new(), BTreeMap::new());
         for piece in contents::pieces(&*view.index, segment.at(0)) {
             let Piece { label, mut items } = piece?;
-            let (first, count) = (items[0].location.address, items.len());
+            let (key, count) = (items[0].location.address, items.len());
             if only.is_none_or(|topics| topics.contains(&label.topic)) {
                 let firsts = first_survivors(parts, view, &label, &items, scans)?;
                 for (item, first) in std::mem::take(&mut items).into_iter().zip(firsts) {
-                    if first == Some(*item.seqs().start()) {
+                    let dead_messages = first.unwrap_or(item.position.seq + 1) - item.seqs().start();
+                    if dead_messages == 0 {
                         items.push(item);
                         continue;
                     }
-                    dead.push(item.location);
-                    let Some(first) = first else { continue };
-                    (parts.options.give_way)();
-                    match Listed::read(parts, label, item)? {
-                        Listed::Intact(block) => {
-                            survivors.push_survivors(parts, (label, item), &block, first)?
+                    if let Some(first) = first {
+                        (parts.options.give_way)();
+                        match Listed::read(parts, label, item)? {
+                            Listed::Intact(block) => {
+                                survivors.push_survivors(parts, (label, item), &block, first)?
+                            }
+                            Listed::Spoilt(block) => {
+                                spoilt.push(block);
+                                unreadable.insert(item.location.address, dead_messages);
+                                items.push(item);
+                                continue;
+                            }
+                            Listed::Gone => unreachable!("nothing is reclaimed while a segment is judged"),
                         }
-                        Listed::Spoilt(block) => spoilt.push(block),
-                        Listed::Gone => unreachable!("nothing is reclaimed while a segment is judged"),
                     }
+                    erased += dead_messages;
+                    dead.push(item.location);
                 }
             }
-            surviving_bytes += items.iter().map(cost).sum::<u64>();
-            if items.len() < count {
-                changed.push((first, Piece { label, items }));
-            }
+            pieces.push((key, count, Piece { label, items }));
         }
-        if repair::suspect_those_held(parts, spoilt)? {
-            return Ok(false);
+        let awaits_repair = repair::suspect_those_held(parts, spoilt)?;
+        if !awaits_repair && !unreadable.is_empty() {
+            let items = pieces.iter_mut().map(|(.., piece)| &mut piece.items);
+            let repaired = items
+                .flat_map(|it| it.extract_if(.., |item| unreadable.contains_key(&item.location.address)));
+            dead.extend(repaired.map(|item| item.location));
+            erased += unreadable.values().sum::<u64>();
         }
         self.haul.append(survivors);
         let is_stripped = view.catalog.standing.erasure.is_stripped(segment);
         if is_stripped && dead.is_empty() {
-            return Ok(true);
+            return Ok(!awaits_repair);
         }
+        self.is_incomplete |= awaits_repair;
+        let surviving_bytes: u64 = pieces.iter().flat_map(|(.., piece)| &piece.items).map(cost).sum();
         let is_sparse = surviving_bytes <= parts.segments.file_bytes(segment)? / SPARSE_DIVISOR;
-        for (first, Piece { label, items }) in changed {
+        for (key, _, Piece { label, items }) in
+            pieces.into_iter().filter(|(_, count, it)| it.items.len() < *count)
+        {
             // A piece's key is its first message's address. If that message survives, the later write counts.
-            self.writes.put_or_remove(IndexKey::Contents(first), &[]);
+            self.writes.put_or_remove(IndexKey::Contents(key), &[]);
             let mut packer = Packer::default();
             items.into_iter().for_each(|item| packer.add(label, item, &mut self.writes));
             packer.finish(&mut self.writes);
         }
-        parts.counters.erased_messages.add(dead.len());
+        parts.counters.erased_messages.add(erased as usize);
         self.location_bytes += size_of_val(&dead[..]);
         let zeroing = is_stripped.then(|| Zeroing::of_messages(dead));
         self.segments.push(Struck { segment, zeroing, is_sparse });
-        Ok(true)
+        Ok(!awaits_repair)
     }
 
     /// Commits the new contents, and gives the segments to zero. Of earlier commits' segments, only `unzeroed` are left.
@@ -141,6 +157,8 @@ impl Striking {
         kept.commit(parts, self.haul, self.writes, |catalog| {
             let state = &mut catalog.standing.erasure;
             state.unzeroed = unzeroed.iter().map(|segment| segment.0).collect();
+            // A pass that began again would otherwise judge that segment only for the topics that have changed.
+            state.last_pass.take_if(|_| self.is_incomplete);
             self.segments.iter().for_each(|struck| state.note_stripped(struck.segment));
         })?;
         Ok(self.segments)

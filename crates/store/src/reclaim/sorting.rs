@@ -11,6 +11,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use runnel_model::summary::Fate;
 
+use crate::blocks::MAX_PLAIN_BYTES;
 use crate::blocks::packing::MIN_MESSAGES;
 use crate::catalog::Catalog;
 use crate::contents::{self, Item, Label};
@@ -116,7 +117,8 @@ fn saved_by_packing(parts: &Parts, messages: &[(Label, Item)]) -> u64 {
     for sample in stretches.flat_map(|stretch| stretch.chunks(SAMPLE_MESSAGES)) {
         let steps = (passed + bytes_of(sample)) / step - passed / step;
         passed += bytes_of(sample);
-        if steps == 0 || (sample.len() as u64) < MIN_MESSAGES {
+        let count = sample.len() as u64;
+        if steps == 0 || count < MIN_MESSAGES || bytes_of(sample) / count > MAX_PLAIN_BYTES / MIN_MESSAGES {
             continue;
         }
         (parts.options.give_way)();
