@@ -543,7 +543,7 @@ impl<'a> Finder<'a> {
         }
         let index = parts.ledger.view().index;
         let location = moved_to(&*index, self.home(at), at)?;
-        let packed = self.blocks.find(runs, self.home(at), at)?;
+        let packed = PlaceReader::default().find(&*index, self.home(at), at)?;
         let Some(Place { block, plain_bytes }) = packed.filter(|it| Some(it.block.location) == location)
         else {
             return Ok(location.map(|it| it.length));

@@ -119,7 +119,10 @@ async fn packed_answers_stay_whole_and_small_through_a_transfer_a_repair_and_a_r
     cluster.kill(B).unwrap();
     disk::wipe(&cluster.folder(B)).unwrap();
     cluster.start_node(B).unwrap();
-    cluster.until_whole();
+    let has_packed =
+        async || cluster.status(B).await.counters["packed_messages"] >= (ANSWERS * CHUNKS) as u64;
+    until("the copies are packed", has_packed).await;
+    cluster.run("cluster wait").await.ok();
     assert_small(&cluster, B);
 
     cluster.kill(C).unwrap();

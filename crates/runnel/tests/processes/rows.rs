@@ -16,6 +16,8 @@ use crate::harness::guarded::{Guarded, LONG, sign, talk};
 use crate::harness::*;
 
 const BURST: usize = 20;
+/// Shorter bodies would be packed into blocks for the sake of their heads, and then be repaired together.
+const BODY_BYTES: usize = 80;
 
 /// A channel, and what has been acknowledged on it.
 struct Stream {
@@ -31,11 +33,12 @@ impl Stream {
     /// Makes a burst of sends and an append of two messages, until all of those have been logged as rows. Nothing else may be streaming.
     async fn write(&mut self, cluster: &Cluster, client: &Client) {
         let are_all_rows = async || {
-            let (before, bodies) = (cluster.total("rows").await, [(); BURST].map(|()| random_body(24)));
+            let (before, bodies) =
+                (cluster.total("rows").await, [(); BURST].map(|()| random_body(BODY_BYTES)));
             let sends = bodies.clone().map(|body| client.send(self.name.as_str(), body));
             self.sent.extend(try_join_all(sends).await.unwrap().into_iter().zip(bodies));
 
-            let bodies = [(); 2].map(|()| random_body(24));
+            let bodies = [(); 2].map(|()| random_body(BODY_BYTES));
             let messages = bodies.clone().map(|body| wire::Send { body, headers: Vec::new() }).into();
             let appended = client.append(self.name.as_str(), Append { messages, ..Append::default() }).await;
             let end = appended.unwrap().end.unwrap();
@@ -241,7 +244,7 @@ async fn a_handle_lends_no_right_and_its_rows_count_with_their_name_against_a_qu
         tokio::time::sleep(QUIET).await;
         alice.send("alice/closed", vec![0; bytes]).await.unwrap_err().code() != Code::QuotaExceeded
     };
-    let with_names = stream.sent.len() * (stream.name.len() + 24);
+    let with_names = stream.sent.len() * (stream.name.len() + BODY_BYTES);
     until("the names are counted", async || !has_room_for(1_000_000 - with_names).await).await;
 
     // The trim leaves a twentieth, which must be measured.

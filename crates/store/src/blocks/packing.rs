@@ -14,20 +14,29 @@ use crate::parts::Parts;
 pub const MIN_MESSAGES: u64 = 4;
 /// A read of one message must unpack its whole block, so messages are packed only if they shrink by one part in so many.
 const MIN_SAVING_DIVISOR: usize = 4;
+/// After so many groups in a row have not shrunk, only one in so many is tried. So bodies that are encrypted or compressed
+/// already cost next to nothing.
+const PATIENCE: u64 = 8;
+const GROUPS_PER_RETRY: u64 = 64;
 
 /// Keeps the order of `loads`, and never gives more bytes than they have.
 pub fn pack(parts: &Parts, loads: Vec<Load>) -> Vec<Load> {
     let (mut packed, mut compressor, mut loads) = (Vec::new(), compressor(), loads.into_iter());
+    let mut failures: u64 = 0;
     while !loads.as_slice().is_empty() {
         let group = &loads.as_slice()[..group_length(loads.as_slice())];
-        let messages: u64 = group.iter().map(Load::messages).sum();
-        let block = (group.len() > 1 && messages >= MIN_MESSAGES).then(|| {
-            (parts.options.give_way)();
-            join(group, &mut compressor)
-        });
+        let mut block = None;
+        if group.len() > 1 && group.iter().map(Load::messages).sum::<u64>() >= MIN_MESSAGES {
+            let is_promising = failures < PATIENCE || group.iter().any(|load| load.count > 0);
+            if is_promising || failures.is_multiple_of(GROUPS_PER_RETRY) {
+                (parts.options.give_way)();
+                block = join(group, &mut compressor);
+            }
+            failures = if block.is_some() { 0 } else { failures + 1 };
+        }
         let length = group.len();
         let group = loads.by_ref().take(length);
-        match block.flatten() {
+        match block {
             Some(block) => {
                 group.for_each(drop);
                 packed.push(block);

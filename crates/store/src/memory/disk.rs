@@ -212,19 +212,11 @@ impl MemoryDisk {
         self.state.lock().names.values().any(|file| !file.lock().bad.is_empty())
     }
 
-    pub fn find(&self, wanted: &[u8]) -> Option<(String, u64)> {
-        self.state.lock().names.iter().find_map(|(name, file)| {
-            let offset = file.lock().visible.windows(wanted.len()).position(|bytes| bytes == wanted)?;
-            Some((name.clone(), offset as u64)).filter(|_| !is_spare(name))
-        })
-    }
-
     pub fn find_all(&self, wanted: &[u8]) -> Vec<(String, u64)> {
         let mut places = Vec::new();
         for (name, file) in self.state.lock().names.iter().filter(|(name, _)| !is_spare(name)) {
-            let file = file.lock();
-            let found = (0..).zip(file.visible.windows(wanted.len())).filter(|(_, bytes)| *bytes == wanted);
-            places.extend(found.map(|(offset, _)| (name.clone(), offset)));
+            let found = super::frames::find_all(&file.lock().visible, wanted);
+            places.extend(found.into_iter().map(|offset| (name.clone(), offset as u64)));
         }
         places
     }

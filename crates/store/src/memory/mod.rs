@@ -4,15 +4,16 @@
 //! they do the same thing.
 
 mod disk;
+mod frames;
 mod fuse;
 mod index;
 
 use std::sync::Arc;
 
 use self::disk::MemoryDisk;
+pub use self::frames::with_frames_expanded;
 use self::fuse::Fuse;
 use self::index::MemoryIndex;
-use crate::compression::decompress;
 use crate::disk::{Disk, SECTOR_BYTES};
 use crate::error::Error;
 use crate::log::Secret;
@@ -153,10 +154,10 @@ impl Drive {
 
     /// The first segment that holds these bytes, and where.
     pub fn find(&self, bytes: &[u8]) -> Option<(String, u64)> {
-        self.disk.find(bytes)
+        self.find_all(bytes).into_iter().next()
     }
 
-    /// Every file and offset at which some bytes are, except in spares.
+    /// Every file and offset at which some bytes are, except in spares. For those in a block, it is the block's middle.
     pub fn find_all(&self, bytes: &[u8]) -> Vec<(String, u64)> {
         self.disk.find_all(bytes)
     }
@@ -184,20 +185,6 @@ impl Drive {
     pub fn damage_index(&self) {
         self.index.damage();
     }
-}
-
-/// A file's bytes, followed by the content of every zstd frame among them. A search for what should have been erased
-/// needs that, or it would miss whatever is left in a [block](crate::blocks).
-pub fn with_frames_expanded(mut bytes: Vec<u8>) -> Vec<u8> {
-    let magic = zstd::zstd_safe::MAGICNUMBER.to_le_bytes();
-    let starts = Vec::from_iter((0..bytes.len()).filter(|&at| bytes[at..].starts_with(&magic)));
-    for start in starts {
-        let length = zstd::zstd_safe::find_frame_compressed_size(&bytes[start..]).unwrap_or(0);
-        bytes.extend(
-            decompress(&bytes[start..][..length], 1 << 20, &mut Default::default()).unwrap_or_default(),
-        );
-    }
-    bytes
 }
 
 impl Clone for Drive {

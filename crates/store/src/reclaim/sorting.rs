@@ -95,14 +95,14 @@ impl Sorting {
             length >= parts.options.segment_bytes
                 || segment.next().0 - SegmentId::FIRST_KEPT.0 < catalog.standing.kept_segments
         };
-        let kept = catalog.segments.range(from..).take_while(is_closed).map(|(&segment, _)| segment);
-        let kept = Vec::from_iter(kept.take(WINDOW_SEGMENTS));
+        // Larger windows would join earlier results again after every restart, into ever larger segments.
+        let kept = catalog.segments.range(from..).next().filter(is_closed).map(|(&segment, _)| vec![segment]);
         let log = catalog.segments.range(self.next..catalog.sortable_before.max(self.next));
         let log = Vec::from_iter(log.take(WINDOW_SEGMENTS).map(|(&segment, _)| segment));
         if log.len() == WINDOW_SEGMENTS {
             Some((log, &mut self.next))
         } else {
-            (parts.allows_blocks.load(Relaxed) && !kept.is_empty()).then_some((kept, &mut self.next_kept))
+            kept.filter(|_| parts.allows_blocks.load(Relaxed)).map(|kept| (kept, &mut self.next_kept))
         }
     }
 }

@@ -100,6 +100,25 @@ fn an_answer_that_is_spread_over_many_windows_ends_as_a_few_small_blocks() {
 }
 
 #[test]
+fn a_restart_writes_no_settled_block_again() {
+    let (drive, options) = (Drive::new(0), Options { segment_bytes: 32 << 10, ..TINY });
+    let mut rig = rig_on(&drive, options);
+    for _ in 0..40 {
+        stream(&mut rig, 30, 40, "word");
+        rig.checkpoint().unwrap();
+        tidy(&rig.store).unwrap();
+    }
+    move_on(&mut rig, options);
+    tidy(&rig.store).unwrap();
+    assert!(drive.files().iter().filter(|(name, _)| name.ends_with(".kept")).count() >= 4);
+    let mut rig = rig.resume(drive.open(options).unwrap());
+    rig.allows_sorting = true;
+    rig.checkpoint().unwrap();
+    tidy(&rig.store).unwrap();
+    assert_eq!((rig.counter("relocated_messages"), rig.check()), (0, 30 * 1_600));
+}
+
+#[test]
 fn nothing_is_packed_in_an_earlier_format_or_if_that_saves_little() {
     for is_allowed in [false, true] {
         let (mut rig, mut random) = (rig_on(&Drive::new(0), TINY), random(1));
