@@ -139,11 +139,6 @@ impl EncodedPiece {
         })
     }
 
-    /// Whether its items are blocks. If not, none is.
-    pub fn has_blocks(&self) -> bool {
-        self.has_blocks
-    }
-
     /// How many items it lists, and their lengths together.
     pub fn extent(&self) -> Result<Extent, Error> {
         if !self.has_stretches {

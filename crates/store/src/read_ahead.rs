@@ -71,7 +71,16 @@ pub struct ReadAhead {
 impl ReadAhead {
     /// Says that a place will be [taken](ReadAhead::take), after those that have been planned so far.
     pub fn plan(&mut self, place: Location) {
-        if !self.unread.back_mut().is_some_and(|span| span.try_add(place, MAX_SPAN_BYTES)) {
+        self.plan_within(place, usize::MAX);
+    }
+
+    /// The same, but the place begins a new span if the last has so many.
+    pub fn plan_within(&mut self, place: Location, most_places: usize) {
+        if !self
+            .unread
+            .back_mut()
+            .is_some_and(|span| span.places < most_places && span.try_add(place, MAX_SPAN_BYTES))
+        {
             self.unread.push_back(Span::of(place));
         }
     }

@@ -16,29 +16,28 @@ use crate::harness::guarded::{Guarded, LONG, sign, talk};
 use crate::harness::*;
 
 const BURST: usize = 20;
-/// Shorter bodies would be packed into blocks for the sake of their heads, and then be repaired together.
-const BODY_BYTES: usize = 80;
 
 /// A channel, and what has been acknowledged on it.
 struct Stream {
     name: String,
+    body_bytes: usize,
     sent: Vec<(Position, Bytes)>,
 }
 
 impl Stream {
     fn new(name: impl Into<String>) -> Stream {
-        Stream { name: name.into(), sent: Vec::new() }
+        Stream { name: name.into(), body_bytes: 24, sent: Vec::new() }
     }
 
     /// Makes a burst of sends and an append of two messages, until all of those have been logged as rows. Nothing else may be streaming.
     async fn write(&mut self, cluster: &Cluster, client: &Client) {
         let are_all_rows = async || {
             let (before, bodies) =
-                (cluster.total("rows").await, [(); BURST].map(|()| random_body(BODY_BYTES)));
+                (cluster.total("rows").await, [(); BURST].map(|()| random_body(self.body_bytes)));
             let sends = bodies.clone().map(|body| client.send(self.name.as_str(), body));
             self.sent.extend(try_join_all(sends).await.unwrap().into_iter().zip(bodies));
 
-            let bodies = [(); 2].map(|()| random_body(BODY_BYTES));
+            let bodies = [(); 2].map(|()| random_body(self.body_bytes));
             let messages = bodies.clone().map(|body| wire::Send { body, headers: Vec::new() }).into();
             let appended = client.append(self.name.as_str(), Append { messages, ..Append::default() }).await;
             let end = appended.unwrap().end.unwrap();
@@ -130,7 +129,9 @@ async fn a_channel_that_is_deleted_while_it_has_a_handle_leaves_no_name_or_body_
 async fn rows_outlast_a_split_a_transfer_and_a_repair() {
     let mut cluster = Cluster::start_sharded(3, 1, 0);
     let client = cluster.client().await;
-    let mut streams = Vec::from_iter((0..8).map(|number| Stream::new(format!("answer-{number}"))));
+    // Shorter bodies would be packed into blocks to save their heads, and a whole block would then be repaired.
+    let stream = |number| Stream { body_bytes: 100, ..Stream::new(format!("answer-{number}")) };
+    let mut streams = Vec::from_iter((0..8).map(stream));
     write_all(&mut streams, &cluster, &client).await;
     let split = cluster.begin("cluster split 1").end();
     tokio::join!(split, write_all(&mut streams, &cluster, &client)).0.ok();
@@ -244,7 +245,7 @@ async fn a_handle_lends_no_right_and_its_rows_count_with_their_name_against_a_qu
         tokio::time::sleep(QUIET).await;
         alice.send("alice/closed", vec![0; bytes]).await.unwrap_err().code() != Code::QuotaExceeded
     };
-    let with_names = stream.sent.len() * (stream.name.len() + BODY_BYTES);
+    let with_names = stream.sent.len() * (stream.name.len() + stream.body_bytes);
     until("the names are counted", async || !has_room_for(1_000_000 - with_names).await).await;
 
     // The trim leaves a twentieth, which must be measured.

@@ -10,7 +10,7 @@
 //! 4. A full inbox halts the scan, so that the riders stay together. A rider that leaves it full is left behind, and
 //!    visits what it has missed later.
 //!
-//! The scan promises nothing. It passes over what is damaged, moved or in a block, and the export then finds each message that
+//! The scan promises nothing. It passes over what is damaged or has been moved, and the export then finds each message that
 //! has no tick by its position.
 
 use std::collections::{BTreeSet, VecDeque};
@@ -22,19 +22,22 @@ use runnel_model::ids::SpaceId;
 use runnel_proto::Position;
 
 use super::checklist::{Checklist, Line};
+use crate::blocks::{Block, MAX_PLAIN_BYTES};
 use crate::catalog::Catalog;
 use crate::contents::{self, EncodedPiece, Item};
 use crate::error::Error;
 use crate::ledger::View;
 use crate::parts::Parts;
 use crate::read::Verified;
-use crate::read_ahead::{ReadAhead, SpanRead};
+use crate::read_ahead::{MAX_SPAN_BYTES, ReadAhead, SpanRead};
 use crate::segments::SegmentId;
 
 /// A rider is left behind once it has halted the scan for this long.
 const HALT_TIME: Duration = Duration::from_secs(1);
 /// Or once each of the others has sent this many short chunks because of it.
 const HALT_CHUNKS: usize = 32;
+/// A span ends with a block once it has so many places. Unpacked, it is then no larger than any other span.
+const PLACES_PER_SPAN_OF_BLOCKS: usize = (MAX_SPAN_BYTES / MAX_PLAIN_BYTES) as usize;
 
 /// See the module.
 #[derive(Default)]
@@ -122,6 +125,13 @@ impl Rider {
 }
 
 impl RiderState {
+    fn offer(&mut self, line: Line, position: Position, message: Verified) {
+        if self.checklist.tick(line, message.stored()) {
+            self.inbox_bytes += message.0.len();
+            self.inbox.push_back(Found { position, is_unread: line.is_unread, message });
+        }
+    }
+
     fn has_arrived(&self) -> bool {
         self.unvisited.is_empty() || self.checklist.unticked() == 0
     }
@@ -232,16 +242,15 @@ impl Visit {
         } else {
             self.pieces = None;
             self.wanted.make_contiguous().sort_by_key(|(item, ..)| item.location.address);
-            self.wanted.iter().for_each(|(item, ..)| self.read_ahead.plan(item.location));
+            for (item, ..) in &self.wanted {
+                let most_places = if item.is_block() { PLACES_PER_SPAN_OF_BLOCKS } else { usize::MAX };
+                self.read_ahead.plan_within(item.location, most_places);
+            }
         }
         Ok(Step::Listed)
     }
 
     fn list(&mut self, piece: &EncodedPiece, catalog: &Catalog) -> Result<(), Error> {
-        // Unpacked, a span of blocks would overflow every inbox. By position, a block takes only one read anyway.
-        if piece.has_blocks() {
-            return Ok(());
-        }
         let heirs = Vec::from_iter(catalog.heirs_of_piece(&piece.label));
         for (place, rider) in self.riders.iter().enumerate() {
             let Some(rider) = rider else { continue };
@@ -287,14 +296,21 @@ impl Visit {
 impl Portion {
     fn deliver(self, parts: &Parts) {
         let mut span = self.read.run(parts);
-        for (Item { position, location, .. }, line, place) in self.wanted {
-            if let (Some(message), Some(rider)) =
-                (span.take(location).and_then(Verified::intact), &self.riders[place])
-            {
-                let state = &mut *rider.state.lock();
-                if state.checklist.tick(line, message.stored()) {
-                    state.inbox_bytes += message.0.len();
-                    state.inbox.push_back(Found { position, is_unread: line.is_unread, message });
+        for (item, line, place) in self.wanted {
+            let found = span.take(item.location).and_then(Verified::intact);
+            let (Some(found), Some(rider)) = (found, &self.riders[place]) else { continue };
+            let Some(block) = Block::of(found.stored()) else {
+                rider.state.lock().offer(line, item.position, found);
+                continue;
+            };
+            parts.counters.blocks_unpacked.add(1);
+            let (block, state) = (block.unpack().ok(), &mut *rider.state.lock());
+            for position in item.seqs().map(|seq| Position::new(item.position.life, seq)) {
+                let message = || block.as_ref()?.message(position);
+                if let Some((line, message)) =
+                    state.checklist.find(position).and_then(|it| Some((it, message()?)))
+                {
+                    state.offer(line, position, message);
                 }
             }
         }

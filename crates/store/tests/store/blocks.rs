@@ -341,6 +341,7 @@ fn a_copy_of_packed_answers_needs_little_more_room_than_they_do() {
     let (unpacked, copy) = (rig.counter("blocks_unpacked"), drives[1].open(options).unwrap().store);
     import_all(&copy, SPACE, &export_all(&rig.store)).unwrap();
     assert!(rig.counter("blocks_unpacked") - unpacked <= rig.counter("blocks_written"));
+    assert_eq!(rig.counter("exports_scanned"), 20 * 400);
     assert_eq!(rig.shard.check(&copy, SPACE).unwrap(), 20 * 400);
     assert!(kept_bytes(&drives[1]) < kept_bytes(&drives[0]) * 5 / 4);
 }
