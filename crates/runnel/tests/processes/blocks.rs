@@ -8,6 +8,7 @@ use runnel_bench::cluster::disk;
 use runnel_client::{Bytes, Client, Message, NodeId, TopicChange};
 use runnel_store::memory::with_frames_expanded;
 
+use crate::harness::bucket::{BUCKET, Bucket};
 use crate::harness::disasters::{B, C};
 use crate::harness::*;
 
@@ -145,4 +146,25 @@ async fn packed_answers_stay_whole_and_small_through_a_transfer_a_repair_and_a_r
     };
     assert_eq!(essence(read_answers(&cluster.client().await).await), essence(answers));
     cluster.assert_replicas_equal();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn packed_answers_move_to_a_bucket_leave_the_disks_and_read_back() {
+    let bucket = Bucket::start().await;
+    let cluster = Cluster::start_with(3, |options| options.environment = bucket.environment());
+    let client = cluster.client().await;
+    let answers = packed_answers(&cluster, &client).await;
+    for (answer, messages) in answers.iter().enumerate() {
+        commit(&client, name(answer), messages[CHUNKS - 1].position).await;
+    }
+    for setting in ["--cold-after 100ms".into(), format!("--bucket s3://{BUCKET}/history")] {
+        let mut set = program::runnel(&format!("cluster set {setting} --servers {}", cluster.servers()));
+        program::run(bucket.introduce_to(&mut set)).await.ok();
+    }
+    let have_left = async || {
+        cluster.run("cluster erase").await.ok();
+        traces(&cluster, "text-delta").is_empty()
+    };
+    until("the blocks have left the disks", have_left).await;
+    assert_eq!(read_answers(&client).await, answers);
 }

@@ -176,12 +176,7 @@ fn read_a_part(rig: &Rig, random: &mut impl FnMut() -> u64) {
 #[test]
 fn single_steps_in_any_order_keep_what_lives_and_erase_what_has_died() {
     let (mut passes, mut cuts) = (0, 0);
-    let seeds = std::env::var("SEEDS").map_or(0..20, |it| {
-        let (a, b) = it.split_once("..").unwrap();
-        a.parse().unwrap()..b.parse().unwrap()
-    });
-    for seed in seeds {
-        eprintln!("seed {seed}");
+    for seed in 0..40 {
         let (drive, mut random) = (Drive::new(seed), random(seed));
         let options = Options { segment_bytes: 4 << (10 + seed % 3), ..TINY };
         let mut rig = rig_on(&drive, options);
@@ -218,15 +213,20 @@ fn single_steps_in_any_order_keep_what_lives_and_erase_what_has_died() {
                         import_all(&copy, SPACE, &export_all(&rig.store)).unwrap();
                         let (file, bytes) = &kept[random() as usize % kept.len()];
                         let bit = random() % (8 * bytes);
-                        drive.flip_bit(file, bit);
-                        for _ in 0..random() % 4 {
+                        let is_flipped = random().is_multiple_of(2);
+                        match is_flipped {
+                            true => drive.flip_bit(file, bit),
+                            false => drive.spoil_sector(file, bit / 8),
+                        }
+                        for _ in 0..random() % 12 {
+                            (0..random() % 8).for_each(|_| _ = rig.store.erase(&mut news).unwrap());
                             rig.store.reclaim(&mut news).unwrap();
-                            rig.store.erase(&mut news).unwrap();
                         }
                         (0..2).for_each(|_| _ = scrub(&rig.store));
                         repair_from(&rig.store, SPACE, &copy).unwrap();
                         // Damaged text could name a position that it never did.
-                        if drive.contents(file).is_ok() {
+                        drive.mend_sectors();
+                        if is_flipped && drive.contents(file).is_ok() {
                             drive.flip_bit(file, bit);
                         }
                         // That makes the store forget the export, for which erasure would wait.
@@ -265,6 +265,5 @@ fn single_steps_in_any_order_keep_what_lives_and_erase_what_has_died() {
         rig.check();
         assert_eq!(positions_on(&drive).intersection(&dead_positions(&rig)).next(), None, "seed {seed}");
     }
-    eprintln!("{passes} passes, {cuts} cuts");
     assert!(passes >= 20 && cuts >= 20, "{passes} passes, {cuts} cuts");
 }
