@@ -427,4 +427,5 @@ When you add an entry, add one line for it to the list where it belongs.
 - [4320](4320-a-throttle-without-trees.md) A client's throttle keeps its sends in one queue, and no longer feeds an overload.
 - [4321](4321-the-disk-is-a-cache-up-to-7-gb.md) Every byte on the disk is accounted for. 400 B is out of reach, and the benchmark's disk is fast only up to about 7 GB of files.
 - [4322](4322-filler-while-the-disk-is-quick.md) A busy log keeps its filler while the disk is quick, which gains `dense` a millisecond for half as many bytes again.
+- [4300](4300-packed-answers.md) A channel's messages are compressed into blocks wherever they go to a kept segment. An answer takes 4 kB in place of 48.
 - [4460](4460-trying-to-break-blocks.md) An independent test of blocks found a leak beside damage, a rewrite after each restart, and judges that could not read frames.

@@ -252,7 +252,7 @@ fn a_block_stays_for_its_newest_messages_and_for_its_unread_ones() {
         move_on(&mut rig, TINY);
         tidy(&rig.store).unwrap();
         assert_eq!(["blocks_written", "packed_messages"].map(|name| rig.counter(name)), [1, 10]);
-        rig.wait(if are_read { 6 * HOUR } else { 2 * HISTORY });
+        rig.wait(if are_read { 20 * HOUR } else { 2 * HISTORY });
         erase(&mut rig);
         assert_eq!(rig.check(), 5);
     }
