@@ -26,4 +26,4 @@ A silence counts towards a link's round trip for only a second, so links that be
 ## Result
 
 The first version made stories 885 and 1429 read early. A period began before the time from which it could be refuted, and a peer whose clock was ahead gave no word. Now any peer does whose bounds are not behind the leader's.
-With that, no message was left out in 120 stories of a drifting leader, 120 of an absent node, 200 with all clocks set and 120 of streams.
+With that, no message was left out in 120 stories of a drifting leader, 120 of an absent node, 200 with all clocks set and 120 of streams. None of 2,400 with one wrong clock read early.
