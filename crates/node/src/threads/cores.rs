@@ -11,11 +11,17 @@ pub struct Cores {
     interrupted: Option<usize>,
     /// The core that the node may use, and this thread does not.
     pub avoided: Option<usize>,
+    /// The thread's cores after the last review. If it has others now, an operator has chosen them.
+    kept: Vec<usize>,
 }
 
 impl Cores {
     pub fn new() -> Cores {
-        Cores { interrupted: interrupted_core(), avoided: None }
+        Cores::beside(interrupted_core())
+    }
+
+    fn beside(interrupted: Option<usize>) -> Cores {
+        Cores { interrupted, avoided: None, kept: Vec::new() }
     }
 
     /// Says how many workers the node's cores can carry. That heeds its affinity and its cgroup's quota, both of which can change.
@@ -23,11 +29,12 @@ impl Cores {
         self.come_back();
         let most = policy::most_workers(std::thread::available_parallelism().map_or(1, usize::from));
         self.avoided = self.interrupted.filter(|&core| set_allowed(core, false, most));
+        self.kept = allowed();
         most
     }
 
     fn come_back(&mut self) {
-        if let Some(core) = self.avoided.take() {
+        if let Some(core) = self.avoided.take().filter(|_| allowed() == self.kept) {
             set_allowed(core, true, 0);
         }
     }
@@ -38,6 +45,18 @@ impl Drop for Cores {
     fn drop(&mut self) {
         self.come_back();
     }
+}
+
+/// The calling thread's cores.
+#[cfg(target_os = "linux")]
+fn allowed() -> Vec<usize> {
+    let Ok(set) = rustix::thread::sched_getaffinity(None) else { return Vec::new() };
+    (0..rustix::thread::CpuSet::MAX_CPU).filter(|&core| set.is_set(core)).collect()
+}
+
+#[cfg(not(target_os = "linux"))]
+fn allowed() -> Vec<usize> {
+    Vec::new()
 }
 
 /// Adds a core to the calling thread's or takes it away, unless fewer than `fewest` would be left. Says whether anything changed.
@@ -99,16 +118,10 @@ mod tests {
     #[cfg(target_os = "linux")]
     #[test]
     fn workers_leave_a_core_only_if_they_can_spare_it_and_their_number_stays() {
-        use rustix::thread::{CpuSet, sched_getaffinity};
-
-        let allowed = || {
-            let set = sched_getaffinity(None).unwrap();
-            Vec::from_iter((0..CpuSet::MAX_CPU).filter(|&core| set.is_set(core)))
-        };
         let play = || {
             while let all @ [.., last] = &allowed()[..] {
-                let most = Cores { interrupted: None, avoided: None }.review();
-                let mut cores = Cores { interrupted: Some(*last), avoided: None };
+                let most = Cores::beside(None).review();
+                let mut cores = Cores::beside(Some(*last));
                 assert_eq!([cores.review(), cores.review()], [most; 2]);
                 assert_eq!(allowed(), all[..all.len() - usize::from(most < all.len())]);
                 drop(cores);
@@ -117,6 +130,19 @@ mod tests {
                     break;
                 }
             }
+        };
+        std::thread::scope(|scope| _ = scope.spawn(play));
+    }
+
+    #[cfg(target_os = "linux")]
+    #[test]
+    fn cores_that_an_operator_has_chosen_meanwhile_get_none_added() {
+        let play = || {
+            let mut cores = Cores::beside(allowed().pop());
+            cores.review();
+            let chosen = allowed()[0];
+            allowed()[1..].iter().for_each(|&core| assert!(set_allowed(core, false, 1)));
+            assert_eq!((cores.review(), allowed()), (1, vec![chosen]));
         };
         std::thread::scope(|scope| _ = scope.spawn(play));
     }
