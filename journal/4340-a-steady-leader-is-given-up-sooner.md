@@ -33,7 +33,8 @@ Each column is one run. The host took at most 0.1 cores. No send failed, no run 
 | The longest wait in the 12 shards that lost their leader, ms | 377; 550 | 232; 235 | 251; 244 |
 | The worst window's p99 from the fault to the next, ms | 172; 133 | 60; 39 | 54; 23 |
 
-The windows also have the zone's return, and bad seconds of another cause.
+The windows also have the zone's return, and [bad seconds of another cause](4341-the-core-that-takes-the-disk-s-interrupts.md).
+In five later runs the host took 1 to 12 cores, and still no healthy leader was given up. With 12 stolen, the timeout had grown to 333 to 502 ms by itself.
 
 The simulator's `steady_leaders` scripts cross the early election with twelve kinds of fault, on the old leader and on its successor. Random seeds are not busy enough to reach the rule.
 So 40 seeds of each of seven families also ran with every leader counted as steady, and all passed.

@@ -429,3 +429,5 @@ When you add an entry, add one line for it to the list where it belongs.
 - [4322](4322-filler-while-the-disk-is-quick.md) A busy log keeps its filler while the disk is quick, which gains `dense` a millisecond for half as many bytes again.
 - [4300](4300-packed-answers.md) A channel's messages are compressed into blocks wherever they go to a kept segment. An answer takes 4 kB in place of 48.
 - [4460](4460-trying-to-break-blocks.md) An independent test of blocks found a leak beside damage, a rewrite after each restart, and judges that could not read frames.
+- [4341](4341-the-core-that-takes-the-disk-s-interrupts.md) Most bad seconds without a fault were a worker on the core that takes the disk's interrupts, so workers keep off it.
+- [4342](4342-where-the-time-goes-when-a-zone-is-lost.md) Where the time goes when a zone is lost, and each of the peak's targets beside its measurement.
