@@ -8,12 +8,12 @@ so after `cluster erase` its name must be in no read and on no disk.
 import asyncio
 import collections
 import contextlib
-import glob
 import os
 import random
 import time
 
 from cluster import Cluster
+from searching import contents
 from turn_servers import comes_to
 from verdict import judge, require
 
@@ -63,8 +63,7 @@ async def main():
         await asyncio.sleep(20)
         gone = [name for name in names if not await turns.read(name)]
         await asyncio.to_thread(cluster.cli, "cluster", "erase", check=True)
-        paths = glob.glob(f"{cluster.root}/d?/**", recursive=True)
-        files = b"".join(open(path, "rb").read() for path in paths if os.path.isfile(path))
+        files = b"".join(content for _, content in contents(*map(cluster.disk, cluster.ids)))
         stored = [name for name in gone if name.split("/")[1].encode() in files]
         index = lambda name: (
             cluster.cli("read", f"{name.split('/')[0]}/.conversations", "--topic", "turns").stdout

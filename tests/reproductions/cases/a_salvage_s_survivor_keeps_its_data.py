@@ -9,14 +9,15 @@ import os
 import signal
 import time
 
-from cluster import addr, sh
+from cluster import addr
 from operator_steps import founded_by_init, salvage
+from searching import files_with
 from verdict import judge, require, say
 
 CONTROL, SECRET = os.environ.get("CONTROL") == "1", "CANARY my diagnosis"
 cluster = founded_by_init(3, shards=3)
 run = lambda *words: cluster.cli(*words, check=True)
-files_with_secret = lambda: sh(f"cd {cluster.root} && grep -ralF '{SECRET}' d?", check=False).split()
+files_with_secret = lambda: files_with(SECRET, *map(cluster.disk, cluster.ids))
 cluster.allow_exit(1, 5, "removed")
 cluster.kill(2, 3)
 time.sleep(5)
@@ -34,7 +35,7 @@ if CONTROL:
 for number in range(12):
     run("send", f"alice/{number}", SECRET)
 time.sleep(1)
-require(any(file.startswith("d1/") for file in files_with_secret()), "Node 1 has never had the text.")
+require(files_with(SECRET, cluster.data(1)), "Node 1 has never had the text.")
 run("channel", "purge", "alice/", "--force")
 run("node", "remove", addr(1))
 cluster.processes[1].wait(30)

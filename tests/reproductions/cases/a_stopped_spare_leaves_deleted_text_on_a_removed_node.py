@@ -10,6 +10,7 @@ import time
 from cluster import sh
 from links import Links, both_ways, host
 from operator_steps import founded_by_init
+from searching import files_with
 from verdict import judge, require, say
 
 links, cluster = Links(), founded_by_init(5, shards=4)
@@ -41,5 +42,5 @@ cluster.allow_exit(5, 5, "removed")
 cluster.cli("node", "remove", 5, check=True)
 say(cluster.cli("cluster", "erase", check=True).stdout)
 cluster.show_status()
-files = sh(f"cd {cluster.root} && grep -ralF CANARY d?", check=False).split()
+files = files_with("CANARY", *map(cluster.disk, cluster.ids))
 judge(not files, f"After `node remove` and `cluster erase`, the deleted text is in {files or 'no file'}.")

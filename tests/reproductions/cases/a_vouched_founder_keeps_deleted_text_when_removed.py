@@ -8,8 +8,9 @@ import os
 import signal
 import time
 
-from cluster import Cluster, sh
+from cluster import Cluster
 from links import Links, both_ways, host
+from searching import files_with
 from verdict import judge, require, say
 
 
@@ -39,7 +40,7 @@ def main() -> None:
         time.sleep(0.2)
     say(cluster.log(1, 2))
     say(cluster.cli("cluster", "erase", check=True).stdout)
-    files = sh(f"cd {cluster.root} && grep -ralF CANARY d?", check=False).split()
+    files = files_with("CANARY", *map(cluster.disk, cluster.ids))
     judge(not files, f"After `node remove` and `cluster erase`, the deleted text is in {files or 'no file'}.")
 
 

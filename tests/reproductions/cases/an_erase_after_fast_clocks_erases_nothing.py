@@ -12,6 +12,7 @@ from pathlib import Path
 import cluster as harness
 from cluster import Cluster, sh
 from machine import Machine
+from searching import files_with
 from verdict import SCRATCH, judge, require, say
 
 import runnel
@@ -39,7 +40,7 @@ async def main() -> None:
             cluster.start(node)
 
     def files() -> list[str]:
-        return sh(f"grep -rlaF {SECRET} {' '.join(map(cluster.data, cluster.ids))}", check=False).split()
+        return files_with(SECRET, *map(cluster.disk, cluster.ids))
 
     async with await runnel.Client(cluster.servers, timeout=30) as client:
         for n in range(10):

@@ -6,11 +6,11 @@ docs/build/turns-history.md: "Trimmed turns leave every read and every handler's
 
 # CONTROL=1 stops only one of the two nodes.
 import asyncio
-import glob
 import os
 
 from cluster import Cluster
 from descriptions import Description
+from searching import contents
 from turn_servers import comes_to
 from verdict import judge, require
 
@@ -67,8 +67,9 @@ async def main():
         # The copies of the answers expire meanwhile.
         await asyncio.sleep(25)
         await asyncio.to_thread(cluster.cli, "cluster", "erase", check=True)
-        paths = glob.glob(f"{cluster.root}/d?/**", recursive=True)
-        copies = sum(open(path, "rb").read().count(SECRET.encode()) for path in paths if os.path.isfile(path))
+        copies = sum(
+            content.count(SECRET.encode()) for _, content in contents(*map(cluster.disk, cluster.ids))
+        )
         outputs = cluster.cli("channel", "list", "--topic", "turns.output").stdout.split()
         read = lambda name: cluster.cli("read", name, "--topic", "turns.output").stdout
         readable = [name for name in outputs if name.startswith("ada/") and SECRET in read(name)]

@@ -10,11 +10,11 @@ Promise 14: "channels' names that were deleted or have expired are gone from the
 # CONTROL=1 deletes every one of them with `turns.delete`, one after the other.
 import asyncio
 import functools
-import glob
 import operator
 import os
 
 from cluster import Cluster
+from searching import contents
 from turn_servers import comes_to
 from verdict import judge, require
 
@@ -62,11 +62,7 @@ async def main():
             "A conversation is still there.",
         )
         await asyncio.to_thread(cluster.cli, "cluster", "erase", check=True)
-        files = b"".join(
-            open(path, "rb").read()
-            for path in glob.glob(f"{cluster.root}/d?/**", recursive=True)
-            if os.path.isfile(path)
-        )
+        files = b"".join(content for _, content in contents(*map(cluster.disk, cluster.ids)))
         left = {
             case: sum(name.partition("/")[2].encode() in files for name in names)
             for case, names in NAMES.items()

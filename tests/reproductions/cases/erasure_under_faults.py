@@ -1,7 +1,7 @@
 """Users are purged and erased among streaming answers while faults overlap. They must leave every file, and nothing else may."""
 # SEED, NODES, SECONDS_OF_FAULTS, GAP and KEEP are as in overlapping_faults.py.
 # With UPGRADE_FROM=PATH that earlier build takes the load first, and is then killed on all nodes.
-import asyncio, collections, hashlib, itertools, logging, math, os, random, shutil, subprocess, time
+import asyncio, collections, hashlib, itertools, logging, math, os, random, shutil, time
 
 import cluster as harness
 import runnel
@@ -11,6 +11,7 @@ from machine import Machine
 from nemesis import USUAL, PowerNemesis
 from probes import connect
 from replicas import end_and_compare
+from searching import contents
 from verdict import judge, require, say
 from volatile_disk import VolatileDisk
 
@@ -94,9 +95,9 @@ class Users:
         return [(topic, f"{user}/{number}") for topic in HISTORIES for number in range(3)]
 
     async def traces(self, users: list[str]) -> list[str]:
-        command = ["grep", "-raoF", "\n".join(users), *map(self.cluster.data, self.cluster.ids)]
-        found = await asyncio.to_thread(subprocess.run, command, capture_output=True, text=True, env=os.environ | {"LC_ALL": "C"})
-        return sorted(set(found.stdout.split()))
+        files = contents(*map(self.cluster.data, self.cluster.ids))
+        found = (f"{path}:{user}" for path, content in files for user in users if user.encode() in content)
+        return await asyncio.to_thread(sorted, found)
 
     async def add(self) -> str:
         user = f"CANARY{next(self.numbers):05}"

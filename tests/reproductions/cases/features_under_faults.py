@@ -12,6 +12,7 @@ from machine import Machine
 from nemesis import USUAL, PowerNemesis
 from numbered import TIMEOUT, HttpStream, Numbered, check, counts, is_over, rest, violations
 from replicas import end_and_compare
+from searching import files_with
 from verdict import judge, require, say
 from volatile_disk import VolatileDisk
 
@@ -144,8 +145,7 @@ class Run:
             left = [it.name async for it in self.operator.channels(user, topic="kept")]
             check("a purge leaves no channel", not left, left)
             if not (await self.cli("cluster", "erase", "--prefix", f"{user}/", "--archive", self.archive, "--timeout", "90s")).returncode:
-                folders = " ".join(map(self.cluster.data, self.cluster.ids))
-                files = await asyncio.to_thread(sh, f"LC_ALL=C grep -rlaF {user} {folders}", False)
+                files = await asyncio.to_thread(files_with, user, *map(self.cluster.data, self.cluster.ids))
                 check("an erased user is in no file", not files, (user, files))
                 self.purged.append(user)
 

@@ -8,7 +8,8 @@ import os
 import subprocess
 import time
 
-from cluster import BIN, Cluster, sh
+from cluster import BIN, Cluster
+from searching import files_with
 from verdict import judge, require, say
 
 import runnel
@@ -19,9 +20,7 @@ SECRET, PATIENCE_S = "FIRST-USERS-SECRET", 45
 async def main():
     cluster = Cluster(3, shards=3)
     client = runnel.Client(cluster.servers)
-    files_with_secret = lambda: sh(
-        f"grep -rlaF {SECRET} {' '.join(map(cluster.data, cluster.ids))}", check=False
-    ).split()
+    files_with_secret = lambda: files_with(SECRET, *map(cluster.disk, cluster.ids))
 
     async def forget(user, text):
         await client.send(f"{user}/chat", text)

@@ -6,8 +6,8 @@ docs/guarantees.md 14: what was deleted leaves the data folders within `erase_wi
 import os
 import time
 
-from cluster import sh
 from operator_steps import founded_by_init
+from searching import files_with
 from verdict import judge, require
 
 cluster = founded_by_init(5, shards=5)
@@ -21,7 +21,7 @@ cluster.cli("send", name, "a-secret-of-alice", check=True)
 
 
 def files() -> list[str]:
-    return sh(f"cd {cluster.root} && grep -rlaF a-secret-of-alice d*", check=False).split()
+    return files_with("a-secret-of-alice", *map(cluster.disk, cluster.ids))
 
 
 require(files(), "The search does not find a stored message.")

@@ -1,8 +1,9 @@
 """A channel is deleted and a running node is removed. After `cluster erase`, no data folder may have the channel's text."""
 import time
 
-from cluster import addr, sh
+from cluster import addr
 from operator_steps import founded_by_init
+from searching import files_with
 from verdict import judge, require
 
 SECRET = "CANARY my diagnosis"
@@ -15,14 +16,14 @@ def run(*words: str) -> None:
 
 
 def files_with_secret() -> list[str]:
-    return sh(f"cd {cluster.root} && grep -ralF '{SECRET}' d?", check=False).split()
+    return files_with(SECRET, *map(cluster.disk, cluster.ids))
 
 
 cluster.allow_exit(3, 5, "removed")
 run("send", "alice/medical", SECRET)
 cluster.start(4, join=True)
 time.sleep(10)
-require(any(file.startswith("d3/") for file in files_with_secret()), "Node 3 has never had the text.")
+require(files_with(SECRET, cluster.data(3)), "Node 3 has never had the text.")
 run("channel", "purge", "alice/", "--force")
 run("node", "remove", addr(3))
 run("cluster", "erase")

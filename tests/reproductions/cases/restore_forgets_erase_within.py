@@ -8,8 +8,9 @@ import re
 import signal
 import time
 
-from cluster import Cluster, sh
+from cluster import Cluster
 from operator_steps import back_up, restore
+from searching import files_with
 from verdict import judge, require
 
 cluster = Cluster(3, shards=4)
@@ -21,7 +22,7 @@ cluster.found()
 
 
 def files():
-    return sh(f"grep -rlaF a-secret-of-alice {' '.join(map(cluster.data, cluster.ids))}", check=False).split()
+    return files_with("a-secret-of-alice", *map(cluster.disk, cluster.ids))
 
 
 require(files(), "The search does not find a stored message.")

@@ -10,10 +10,10 @@ Promise 14: deleted bodies are gone from the nodes' data folders. The three case
 
 # CONTROL=1 renames each conversation before its first turn has ended, and sends the next message only afterwards.
 import asyncio
-import glob
 import os
 
 from cluster import Cluster
+from searching import contents
 from turn_servers import comes_to
 from verdict import judge, require, say
 
@@ -61,11 +61,7 @@ async def main():
         # The copies of the answers expire meanwhile.
         await asyncio.sleep(20)
         await asyncio.to_thread(cluster.cli, "cluster", "erase", check=True)
-        files = b"".join(
-            open(path, "rb").read()
-            for path in glob.glob(f"{cluster.root}/d?/**", recursive=True)
-            if os.path.isfile(path)
-        )
+        files = b"".join(content for _, content in contents(*map(cluster.disk, cluster.ids)))
         stored = [case for case, secret in SECRETS.items() if secret.encode() in files]
         readable = [
             case
