@@ -65,3 +65,8 @@ The newest kept segment is not joined until it is full, which is why the first r
 
 The simulator's bodies are mostly dots, so 200 seeds wrote 10,693 blocks, unpacked 18,897 and cut 71. Its disks then filled less, and a known issue's seed passed. So one seed in four now packs nothing, and stands for noise.
 Searches for erased text look into zstd frames, or they would have passed whatever was left. Ten mutants are killed. One survived at first, because its test ended within a stamp's width of the `history`.
+
+Seed 31000005 failed for a real cost of blocks: **one flipped bit takes up to 1,024 messages, where it took one.** Three of a damaged block's four had never reached the isolated replica, and the third node was down.
+The nodes waited and named it, as they do for a bad sector. The judge allowed that only for a sector, and now also allows it for a flip inside a block.
+
+`packed_answers_move_to_a_bucket_leave_the_disks_and_read_back` failed once at a load of 160, and its message was not kept. It passed 60 further runs, and the cause is not traced.

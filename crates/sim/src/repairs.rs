@@ -72,6 +72,9 @@ impl World {
         let damage = chance.pick(&[Damage::Flip, Damage::BadSector, Damage::Index]);
         let is_one_replica = damage == Damage::Index && chance.one_in(2);
         let earlier_places = self.places_of(damaged, &body);
+        let is_in_block = self.file_contents(damaged).iter().any(|(file, bytes)| {
+            earlier_places.iter().any(|(name, at)| name == file && !bytes[*at as usize..].starts_with(&body))
+        });
         let is_harmed = match damage {
             _ if is_one_replica => self.doubt_records(damaged, ShardId(shard as u32 + 1)),
             Damage::Index => self.damage(damaged, damage),
@@ -120,12 +123,12 @@ impl World {
                 self.await_whole();
                 return subjects;
             }
-            // A sector of a kept segment may also hold later messages, which the other replica has never had.
+            // A block, or a sector of a kept segment, may also hold later messages, which the other replica has never had.
             let may_stay_missing = |world: &mut World| {
                 let has_new_copy = |it: &(String, u64)| !earlier_places.contains(it);
                 let is_explained = |it: &Node| it.incomplete_shards().all(|shard| lagging.contains(&shard));
                 (is_behind || world.broker(damaged).is_some_and(is_explained))
-                    && damage == Damage::BadSector
+                    && (damage == Damage::BadSector || damage == Damage::Flip && is_in_block)
                     && world.gauge(good, "missing_messages") > 0
                     && world.places_of(damaged, &body).iter().any(has_new_copy)
             };
