@@ -330,3 +330,33 @@ fn a_message_is_found_although_its_leader_s_clocks_gain_a_whole_leap_during_a_cu
         story.assert_nothing_is_left_out();
     }
 }
+
+/// A known issue. Most nodes have yet to say that their clocks were not set with the leader's (journal 4440).
+#[test]
+#[should_panic(expected = "is too old for the read")]
+fn a_read_does_not_begin_early_just_after_its_leader_s_clock_was_set() {
+    let mut story = Story::new(0);
+    story.world.run_for(seconds(3));
+    let leader = story.world.leader(SHARD).unwrap();
+    story.world.step_clock(leader, HOUR_MS);
+    story.send();
+    story.world.run_for(Duration::from_millis(TOLERANCE_MS as u64 + 20));
+    assert_eq!(story.first_since(story.true_time()), None, "the message is too old for the read");
+}
+
+/// A known issue. The dead node's clock may have been set after its last heartbeat, and most would then be ahead (journal 4440).
+#[test]
+#[should_panic(expected = "is too old for the read")]
+fn a_read_does_not_begin_early_after_a_death_beside_one_fast_clock() {
+    let mut story = Story::new(0);
+    story.world.run_for(seconds(3));
+    let (leader, mut others) = (story.world.leader(SHARD).unwrap(), story.world.node_ids());
+    others.retain(|&node| node != leader);
+    let (fast, dying) = others.split_at(others.len() / 2);
+    story.world.step_clock(fast[0], HOUR_MS);
+    story.world.run_for(seconds(3));
+    story.send();
+    dying.iter().for_each(|&node| story.world.kill(node));
+    story.world.run_for(seconds(7));
+    assert_eq!(story.first_since(story.true_time()), None, "the message is too old for the read");
+}
