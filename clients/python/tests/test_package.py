@@ -109,7 +109,7 @@ async def test_the_code_in_the_documents_runs(
     """
     monkeypatch.chdir(tmp_path)
     monkeypatch.setenv("RUNNEL_SERVERS", ",".join(cluster.servers))
-    channel = "user/docs" if ".join(" in block else "chat-1"
+    channel = "user/docs" if page == PROMPT_PAGE and ".join(" in block else "chat-1"
     position = await client.send(channel, "waiting")
 
     source = block.replace("127.0.0.1:7400", cluster.servers[0])
