@@ -76,7 +76,11 @@ impl World {
             earlier_places.iter().any(|(name, at)| name == file && !bytes[*at as usize..].starts_with(&body))
         });
         let is_harmed = match damage {
-            _ if is_one_replica => self.doubt_records(damaged, ShardId(shard as u32 + 1)),
+            _ if is_one_replica => {
+                // If the shard has moved away meanwhile, there are no records to doubt.
+                let shard = ShardId(shard as u32 + 1);
+                self.replica(damaged, shard).is_some() && self.doubt_records(damaged, shard)
+            }
             Damage::Index => self.damage(damaged, damage),
             // A transfer since the send leaves an old copy, which nobody reads.
             _ if self.gauge(damaged, "transfers") != earlier_transfers => {
