@@ -61,6 +61,8 @@ pub struct Audit {
     witnesses: Witnesses,
     /// The calls that brokers have been handed and have not answered, each with when it came.
     calls: HashMap<(ConnectionId, ShardId, u64), (Call, Moment)>,
+    /// When each standing follow was last answered.
+    pushed_at: HashMap<(ConnectionId, ShardId, u64), Moment>,
     sessions: HashMap<(ConnectionId, ShardId), SessionId>,
 }
 
@@ -71,6 +73,7 @@ impl Audit {
         let (descriptions, groups) = (Descriptions::new(founded), Groups::new(founded));
         let offers = Offers::new(setup.config.absence);
         Audit {
+            pushed_at: HashMap::default(),
             copies,
             descriptions,
             groups,
@@ -182,10 +185,18 @@ impl Audit {
         let (shard, number) = (ShardId(answer.shard), answer.number);
         let ((call, asked_at), answer) = (self.calls.remove(&(connection, shard, number))?, answer.kind?);
         let key = (shard, self.sessions[&(connection, shard)], number);
+        let waits_since =
+            asked_at.max(self.pushed_at.remove(&(connection, shard, number)).unwrap_or(asked_at));
         if let Some(model) = &mut self.model {
             let tries = model.tries_of(key);
-            let exchange =
-                Exchange { session: key.1, call: call.clone(), asked_at, tries, answer: answer.clone() };
+            let exchange = Exchange {
+                session: key.1,
+                call: call.clone(),
+                asked_at,
+                waits_since,
+                tries,
+                answer: answer.clone(),
+            };
             model.said(shard, connection, Said::Answer(Box::new(exchange)), now);
         }
         match &answer {
@@ -197,6 +208,7 @@ impl Audit {
                     follow.go_on_from(followed);
                     let rest = Call { kind: Some(call::Kind::Follow(follow)), ..call.clone() };
                     self.calls.insert((connection, shard, number), (rest, asked_at));
+                    self.pushed_at.insert((connection, shard, number), now);
                     coverage.add("tail", "pushed to", 1);
                 }
             }

@@ -259,7 +259,7 @@ impl Judge<'_> {
                 Err(code) => code == Code::Displaced,
             }
         };
-        let is_late = places.clone().rev().all(has_news);
+        let is_late = exchange.waits_since < due && places.clone().rev().all(has_news);
         assert!(!is_late, "a follow was not woken\n{exchange:?}\n{}", self.describe(name, places));
     }
 }

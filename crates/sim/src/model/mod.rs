@@ -41,6 +41,8 @@ pub struct Exchange {
     pub session: SessionId,
     pub call: Call,
     pub asked_at: Moment,
+    /// The same, or for a standing follow the time of its previous answer.
+    pub waits_since: Moment,
     /// Each coming of an append or a lease, with that broker's term. Its entry is from the first in the entry's own.
     pub tries: Vec<(u64, Moment)>,
     pub answer: answer::Kind,
