@@ -271,3 +271,30 @@ fn status_may_blame_the_witnesses_of_an_empty_node_that_has_yet_to_write() {
 fn a_short_disk_reclaims_its_garbage_before_it_refuses_sends() {
     simulate(TAILING + CROWDED + 423_024);
 }
+
+/// A known issue. A leader whose disk hangs stays beside a slow follower, and only its backlogs wait (journal 4440).
+#[test]
+#[should_panic(expected = "status calls it stopped while it serves")]
+fn status_does_not_call_a_shard_stopped_whose_new_messages_get_through() {
+    simulate(TAILING + STRAINED + SPLITTING + MORE_LASTING + 460_085);
+}
+
+/// A known issue. Two of a shard's three nodes are slow, and the third's disk hangs (journal 4440).
+#[test]
+#[should_panic(expected = "status hides that it would not serve")]
+fn status_names_a_shard_with_two_slow_nodes_and_a_hung_disk() {
+    simulate(TAILING + STRAINED + SPLITTING + MORE_LASTING + 960_220);
+}
+
+/// This tail takes 5 s over 200 pages from the bucket, and so each page is due only after the one before it.
+#[test]
+fn a_tail_that_is_catching_up_does_not_pass_for_one_that_was_not_woken() {
+    simulate(TAILING + UPGRADING + COLD + ONE_WORKER + DAMAGED_AGAIN + 460_164);
+}
+
+/// A known issue. The hold gets 143 of its 212 messages in the time that is allowed, and never stalls for long (journal 4440).
+#[test]
+#[should_panic(expected = "a hold is neither served nor told")]
+fn a_hold_with_a_tiny_window_catches_up_in_time_while_shards_move() {
+    simulate(TAILING + STRAINED + UPGRADING + SPLITTING + ONE_WORKER + CROWDED_STORMS + 460_314);
+}
