@@ -416,6 +416,7 @@ When you add an entry, add one line for it to the list where it belongs.
 - [4381](4381-a-half-imported-turn-was-never-stored.md) Readers drop a turn that ends before its import does, and a repeat reads only its own stretch.
 - [4382](4382-two-hangs-and-a-graph-without-signs.md) A refused line holds up only a follower's commit, and a failed node waits five minutes for its siblings.
 - [4420](4420-the-nightly-run.md) One command runs all cases, the fuzzers and the mutants. Its first 302 cases found six stale ones and no bug.
+- [4430](4430-the-other-half-of-the-cases.md) The other 299 cases found five stale ones and no bug. Blocks had blinded the searches of files.
 - [4421](4421-five-faults-of-the-console.md) The console times a shard's trouble by the shard, rests only for busy nodes, and finds suspended channels without an index.
 - [4383](4383-three-faults-of-leaps.md) A leader logs a leap that goes further, and neither a long cut nor a reboot keeps a false leap from being refuted.
 - [4384](4384-a-short-disk-checkpoints-early.md) A checkpoint is due before its log would make the disk nearly full.

@@ -23,6 +23,10 @@ ssize_t pread64(int fd, void *buffer, size_t size, off64_t at) {
 """
 
 
+async def handovers(cluster: Cluster) -> int:
+    return sum([(await runnel.node_status(addr(node))).counters["handovers"] for node in cluster.ids])
+
+
 async def main():
     with open(f"{SCRATCH}/slow.c", "w") as file:
         file.write(SLOW_READS)
@@ -31,6 +35,7 @@ async def main():
     client, _ = await connect(cluster)
     await client.append("chat", [b"word"] * MESSAGES)
     await asyncio.sleep(12)
+    before = await handovers(cluster)
     open(f"{SCRATCH}/slow", "w").close()
     began = time.time()
     try:
@@ -38,7 +43,7 @@ async def main():
     except runnel.Error as error:
         outcome = error.code.name
     took = time.time() - began
-    moved = sum([(await runnel.node_status(addr(node))).counters["handovers"] for node in cluster.ids])
+    moved = await handovers(cluster) - before
     judge(outcome == MESSAGES and not moved, f"The read ended with {outcome} after {took:.0f} s, and shards were handed over {moved} times.")
 
 asyncio.run(main())

@@ -17,7 +17,7 @@ restore(cluster, archive="local")
 cluster.found()
 cluster.cli("send", "chat", "undone", check=True)
 
-cluster.allow_exit(3, 1, "of a different cluster")
+cluster.allow_exit(3, 5, "has been superseded")
 restore(cluster, archive="offsite", without=[3])
 for node in (1, 2):
     cluster.start(node)
