@@ -27,7 +27,7 @@ So did `features-under-faults` (24) and `erasure-under-faults` (25, 28). Only 28
 
 ## The simulator
 
-**10,287 fresh seeds ran on `5e84f3e1`, of the 30,000 that were planned.** A seed costs 1.3 s of CPU, so those need 650 core-minutes. There were 26 minutes, and a full run of the tests had the machine for over half of them.
+**16,578 fresh seeds ran on `5e84f3e1`, of the 30,000 that were planned, and 15 failed.** A seed costs 1.15 s of CPU, so all would need 575 core-minutes. There were 26 minutes, and a full run of the tests had the machine for over half of them.
 They cover 27 families evenly, each seed has each of the seven additions with a chance of 0.3, and every rare branch was reached. After the first three minutes the runner had LTO, which saved 14%, and kept its debug assertions.
 Another 4,254 ran on `51704331`, `7854802c` and `3a87a0be`, and two of those [failed](#two-reads-that-begin-early).
 
@@ -36,10 +36,12 @@ Another 4,254 ran on `51704331`, `7854802c` and `3a87a0be`, and two of those [fa
 | 112000020460022 | The judge doubted a node's records of a shard that had just moved away, and waited for it to notice. | It no longer does that. Nobody else has checked this change. |
 | 12000022460058 | A node's three witnesses include one behind a cut link, and an empty one that waits for that node's shard. It fails on `51704331` too. | The known issue of an emptied node and a witness |
 | 50000022460085 | A leader's disk hangs beside a slow follower, so it stays. Status says that it cannot deliver, while the probe's messages get through from memory. That state also stands for backlogs that cannot be read, which the judge does not know. | Open, as an expected failure |
-| 36000028460168, 45000024460164, 117000028460312 | A tail with tiny pages took over 3 s to catch up, with at most 66 ms between two of them in the first two seeds. The judge counted each page's wait from the call. | It now counts from the page before, and all three pass. Nobody else has checked this change. |
-| 2000014460187, 1000020460211 | A damaged message stayed missing while a node was down. | Both pass with the judge of `70a0f0f9`. |
+| 36000028460168, 45000024460164, 117000028460312, 38000031460535 | A tail with tiny pages took over 3 s to catch up, with at most 66 ms between two of them in the first two seeds. The judge counted each page's wait from the call. | It now counts from the page before, and all four pass. Nobody else has checked this change. |
+| 2000014460187, 1000020460211, 24000014460465 | A damaged message stayed missing while a node was down. | All pass with the judge of `70a0f0f9`. |
 | 50000022960220 | Two nodes are slow and the third's disk hangs, which is beyond the assumptions of promise 11. Status named no problem in a lull, and the next probe took over 10 s. It fails on `51704331` too, and is not traced further. | Open, as an expected failure |
 | 59000021460314 | A hold with a tiny window got 143 of its 212 messages in the time allowed, while shards moved. Why each window took so long is not traced. | Open, as an expected failure |
+| 84000021460484 | Six of nine nodes with small disks are drained, one of those dies, and background work gets only its guaranteed share. Three shards' moves made one transfer in 40 s. It fails on `51704331` too, and is not traced. | Open, as an expected failure |
+| 104000007460432 | Sends got `DISK_FULL` for a moment, 6 s after a dead node was given up, on small disks. It passes on `51704331`, so a later change may be its cause. It is not traced. | Open, as an expected failure |
 | 40000022960265 | A clock was set ahead 34 ms after a send, and a read 1.9 s later gave that message. | Taken for [the early reads](#two-reads-that-begin-early), but not traced |
 
 ## Large messages slowed another subject

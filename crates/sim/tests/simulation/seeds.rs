@@ -298,3 +298,17 @@ fn a_tail_that_is_catching_up_does_not_pass_for_one_that_was_not_woken() {
 fn a_hold_with_a_tiny_window_catches_up_in_time_while_shards_move() {
     simulate(TAILING + STRAINED + UPGRADING + SPLITTING + ONE_WORKER + CROWDED_STORMS + 460_314);
 }
+
+/// A known issue. One send is refused while a dead node's replicas are rebuilt on small disks (journal 4440).
+#[test]
+#[should_panic(expected = "repair has stopped probe")]
+fn a_repair_on_small_disks_refuses_not_even_one_send() {
+    simulate(PEAKING + TAILING + UPGRADING + CROWDED + 460_432);
+}
+
+/// A known issue. Six of nine nodes with small disks are drained, and one of those dies (journal 4440).
+#[test]
+#[should_panic(expected = "the cluster is stuck")]
+fn moves_off_six_draining_nodes_with_small_disks_end() {
+    simulate(PEAKING + STRAINED + COLD + CROWDED_STORMS + 460_484);
+}
