@@ -422,6 +422,7 @@ When you add an entry, add one line for it to the list where it belongs.
 - [4384](4384-a-short-disk-checkpoints-early.md) A checkpoint is due before its log would make the disk nearly full.
 - [4385](4385-a-gateway-s-proof-would-close-nothing.md) No secret of a gateway keeps the holder of a node's key from reading without a line.
 - [4470](4470-every-figure-up-to-ced57a0c.md) The page of figures as it was before it became one table of one commit.
+- [4471](4471-the-closing-measurements.md) The closing runs beside older builds, Kafka and the prototype. Three nodes hold 2M a second and not 3M, and the host decides the tail.
 - [4340](4340-a-steady-leader-is-given-up-sooner.md) A leader whose entries had no gap is given up after 150 ms, which keeps a zone's loss out of the worst window's p99.
 - [4386](4386-two-cuts-beside-leaps.md) A peer confirms that bounds were steady across a cut, and the doubt that a cut causes can be refuted.
 - [4387](4387-a-new-copy-was-discarded.md) A replica that has just received its shard is not judged by the old copy's backlog.
