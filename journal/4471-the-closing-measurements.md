@@ -51,3 +51,14 @@ Kafka had the defaults of its script, with 12 s of warm-up. It stops after two r
 | 2.5M | Prototype | 2.50M; 2.50M; 2.50M | 29.6; 7.9; 5.7 | 88.1; 14.7; 9.4 |  | 3.0; 4.3; 4.2 | 493; 486; 489 |  | 0; 0; 0 | 18.6; 2.9; 2.0 | 6.7; 0.82; 0.00 |
 | 3M | Prototype | 3.01M; 3.00M; 3.00M | 14.9; 9.5; 6.2 | 48.1; 17.9; 10.8 |  | 3.3; 3.7; 3.6 | 493; 487; 489 |  | 0; 0; 0 | 8.2; 3.9; 2.7 | 6.7; 0.82; 0.00 |
 | 4M | Prototype | 3.99M; 3.99M; 4.00M | 11.3; 14.6; 7.6 | 39.7; 28.2; 14.3 |  | 2.9; 2.8; 2.9 | 495; 482; 482 |  | 0; 0; 0 | 8.3; 7.0; 4.2 | 6.7; 0.82; 0.00 |
+
+## Against the first working version
+
+On another machine of that kind, `tidewell` ran on 40 nodes for 10 s, with only 1,000 idle channels. Each build had its own generator and its own copy of the scenario. No run had a violation.
+
+| Load | Build | Delivered a second | p50, ms | p99, ms | Worst window, ms | CPU, µs | Disk, B | Largest node, MB | Failed sends | The generator's lag at the p99, ms | Stolen cores |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| `tidewell` | `7823686` | 60,000; 60,000; 60,000 | 4.8; 6.8; 5.1 | 27.3; 57.1; 53.5 | 27.3; 57.1; 53.5 | 273; 265; 272 |  | 118; 113; 110 | 0; 0; 0 | 4.6; 7.8; 13.4 | 0.10; 1.6; 0.10 |
+| `tidewell` | `5e84f3e1` | 60,000; 60,000; 60,000 | 5.9; 7.7; 6.1 | 10.0; 13.1; 10.9 | 10.0; 13.1; 10.9 | 234; 227; 234 | 6,195; 5,831; 6,169 | 150; 152; 143 | 0; 0; 0 | 0.4; 0.8; 0.4 | 0.02; 0.74; 0.02 |
+
+The p99 is under half of the old one, and a message takes 14% less CPU. **The median is about 1 ms worse, and the largest node a third larger.** The old generator lagged by 5 to 13 ms, which is part of the old p99.
