@@ -1,5 +1,6 @@
 """A real S3-compatible server on loopback, with one bucket that is named `bucket`."""
 
+import fcntl
 import json
 import os
 import shutil
@@ -12,6 +13,9 @@ from verdict import require
 ENDPOINT = "http://127.0.0.1:8333"
 FLAGS = """server -s3 -dir=. -s3.config=s3.json -master.telemetry=false -master.peers=none -s3.port.iceberg=0
 -volume.max=32 -volume.minFreeSpace=1MiB -filer.localSocket=filer.sock -s3.localSocket=s3.sock -ip=127.0.0.1"""
+# The server calls itself through Unix sockets in /tmp that are named after these ports, and all network
+# namespaces share those. So it waits until no other server has them.
+GRPC_PORTS = (18080, 18333, 18888, 19333)
 
 
 def start(reached_at: str = ENDPOINT) -> None:
@@ -25,6 +29,9 @@ def start(reached_at: str = ENDPOINT) -> None:
     (folder / "s3.json").write_text(json.dumps({"identities": [identity]}))
     for name in [it for it in os.environ if it.startswith("AWS_")]:
         del os.environ[name]
+    locks = [os.open(f"/tmp/seaweedfs-port-{port}.lock", os.O_CREAT | os.O_RDONLY) for port in GRPC_PORTS]
+    for lock in locks:
+        fcntl.flock(lock, fcntl.LOCK_EX)
     subprocess.Popen(
         [program, *FLAGS.split()],
         cwd=folder,

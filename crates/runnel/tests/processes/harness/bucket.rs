@@ -24,11 +24,29 @@ pub struct Bucket {
     address: SocketAddr,
     server: Running,
     _folder: TempDir,
+    _ports: Vec<fs::File>,
+}
+
+/// Addresses whose ports no other server on this machine has, and the locks that keep it so.
+///
+/// SeaweedFS also listens on Unix sockets in `/tmp` that are named after its ports, and calls itself through those.
+/// Two servers with the same ports would call each other, even from different network namespaces.
+fn unshared_addresses() -> (Vec<SocketAddr>, Vec<fs::File>) {
+    let lock = |address: &SocketAddr| {
+        let file = fs::File::create(format!("/tmp/seaweedfs-port-{}.lock", address.port())).ok()?;
+        file.try_lock().is_ok().then_some(file)
+    };
+    let attempt = |_| {
+        let addresses = free_addresses(2 * SERVICES.len()).unwrap();
+        let locks = addresses.iter().map(lock).collect::<Option<_>>()?;
+        Some((addresses, locks))
+    };
+    (0..100).find_map(attempt).expect("some ports can be locked in /tmp")
 }
 
 impl Bucket {
     pub async fn start() -> Bucket {
-        let (folder, addresses) = (tempfile::tempdir().unwrap(), free_addresses(2 * SERVICES.len()).unwrap());
+        let (folder, (addresses, ports)) = (tempfile::tempdir().unwrap(), unshared_addresses());
         let credentials = json!([{ "accessKey": KEY_ID, "secretKey": SECRET }]);
         let config =
             json!({ "identities": [{ "name": "test", "credentials": credentials, "actions": ["Admin"] }] });
@@ -52,7 +70,12 @@ impl Bucket {
             server.arg(format!("-{service}.port={}", pair[0].port()));
             server.arg(format!("-{service}.port.grpc={}", pair[1].port()));
         }
-        let bucket = Bucket { address: addresses[0], server: Running::start(&mut server), _folder: folder };
+        let bucket = Bucket {
+            address: addresses[0],
+            server: Running::start(&mut server),
+            _folder: folder,
+            _ports: ports,
+        };
         until("the bucket is made", async || bucket.put(BUCKET, "").await).await;
         until("the bucket takes objects", async || bucket.put(&format!("{BUCKET}/other"), "other").await)
             .await;
