@@ -36,6 +36,13 @@ No run had a violation. **The host disturbed the first round heavily, and the se
 - The last form of [the rule that adds workers](4360-workers-for-input-in-bulk.md) had not been timed. No calm run up to 2.5M shows the stall that an earlier form had once. The rule was not switched off for comparison.
 - Kafka did worse than in [1810](1810-the-last-measurements.md#kafka), where it held 2M three times. Its steps are a second longer here, and its first stall came while the host took little. Its best, 2M, is the figure to compare with.
 
+### A diagnosis: 3M with half the history
+
+This is not the target's load. On a third machine, `tokens` ran once at 3M for 40 s, after 5 s of warm-up, with `--set topics.chat.history=1s`. The host took 0.02 cores.
+**All of it was delivered,** with no failed send and no violation, at a median of 31 ms, a worst window of 88 ms, 6.1 µs and 466 B. So the nodes' CPU can carry 3M, though not at 50 ms.
+
+It does not confirm the threshold of 7 GB. The files grew from 5.4 to 8.2 GB, and no second's p99 passed 103 ms. The run was also shorter than those that failed, and the default history was not run on that machine, so a better disk would explain it as well.
+
 ## Kafka and the prototype
 
 Kafka had the defaults of its script, with 12 s of warm-up. It stops after two rates in a row that it does not hold. The peers' stolen cores are those of a whole run.
@@ -54,7 +61,7 @@ Kafka had the defaults of its script, with 12 s of warm-up. It stops after two r
 
 ## Against the first working version
 
-On another machine of that kind, `tidewell` ran on 40 nodes for 10 s, with only 1,000 idle channels. Each build had its own generator and its own copy of the scenario. No run had a violation.
+On another EPYC of 32 cores, `tidewell` ran on 40 nodes for 10 s, with only 1,000 idle channels. Each build had its own generator and its own copy of the scenario. No run had a violation.
 
 | Load | Build | Delivered a second | p50, ms | p99, ms | Worst window, ms | CPU, µs | Disk, B | Largest node, MB | Failed sends | The generator's lag at the p99, ms | Stolen cores |
 |---|---|---|---|---|---|---|---|---|---|---|---|
