@@ -306,6 +306,20 @@ fn a_repair_on_small_disks_refuses_not_even_one_send() {
     simulate(PEAKING + TAILING + UPGRADING + CROWDED + 460_432);
 }
 
+/// A known issue. A transfer does not fit on a small disk that was emptied, and the node waits for room (journal 4490).
+#[test]
+#[should_panic(expected = "every replica has caught up")]
+fn an_emptied_small_disk_takes_its_shard_again() {
+    simulate(TAILING + COLD + ONE_WORKER + CROWDED + 470_163);
+}
+
+/// A known issue. Two nodes are dead, and four are cut off from the client (journal 4490).
+#[test]
+#[should_panic(expected = "has a majority, and does not serve")]
+fn a_shard_serves_a_client_that_reaches_few_nodes() {
+    simulate(TAILING + UPGRADING + COLD + SPLITTING + MORE_LASTING + 470_356);
+}
+
 /// A known issue. Six of nine nodes with small disks are drained, and one of those dies (journal 4440).
 #[test]
 #[should_panic(expected = "the cluster is stuck")]
