@@ -62,6 +62,15 @@ Seven expected failures are bare seeds, which a change of timing can turn into p
 
 A test of blocks with a bucket failed once, and its message was not kept. It passed over 90 further runs. The third cause may explain it, but that is not shown.
 
+## Two late failures
+
+A full run from a clean checkout passed on `fa6032ec`. A second run of the same commit failed two tests. **Neither is mended, and both tests are unchanged, so either can fail again.** They come on top of the open bugs above.
+
+| Test | What is known |
+|---|---|
+| `the_true_time_stays_between_the_bounds` | It draws its cases, and found a real one: the upper bound is 250 ms before the true time. That case is now an expected failure. Whether the changes of 4383 and 4386 caused it is not known. |
+| `cold_history_of_format_6_reads_back_before_and_after_an_erase_and_a_prune` | A command did not end within 60 s. The nodes logged no trouble. Which command it was, and whether it waited for the product or for the test's bucket, is not traced. |
+
 ## Not done
 
 - Gateways, outputs in the worker's zone, several syncs in flight, a bound on waiting replays, and parts with private state for `Node`.

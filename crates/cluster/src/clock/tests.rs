@@ -231,6 +231,21 @@ proptest! {
     }
 }
 
+/// A known issue, which the property above finds now and then (journal 4490).
+#[test]
+#[should_panic(expected = "the bounds miss the true time")]
+fn the_bounds_hold_after_two_pauses_and_three_steps_of_the_own_clock() {
+    let mut node = Node::new(107);
+    node.elapsed += 7_819;
+    node.run(25, -500, &[]);
+    node.elapsed += 1_177;
+    node.run(25, 0, &[]);
+    node.run(0, 0, &[]);
+    node.run(25, 500, &[(0, Trust::Unknown)]);
+    let (earliest, latest) = node.errors();
+    assert!(earliest <= 0 && latest >= -1, "the bounds miss the true time: {earliest}..{latest}");
+}
+
 #[test]
 fn old_readings_do_not_carry_a_starting_node_ahead_of_the_time() {
     // The peers' clocks were read 20 s ago, and the monotonic clock has since run 9% fast.
