@@ -20,8 +20,8 @@ Cases that look for a message in order to damage it, or to see that it is still 
 | `parked-turn-loses-text` | It aged its cluster by a reboot, which counts towards no expiry any more. | A time namespace lengthens the uptime. |
 | `two-archives-give-two-live-clusters` | The machine that misses the restore stops as superseded, with status 5, as on `91586223`. | It allows only that exit. |
 | `page-on-slow-disks-moves-leaders` | It counted the founding's handovers too, and failed once in three runs with no slow disk at all. | It counts from before the read. |
-| `heartbeat-outgrows-a-frame` | A founder sometimes wins no election, and is then handed its 500 shards at five a second. That outlasted the set-up's minute in 3 of 5 runs, and in 1 of 3 on `91586223`. | The set-up waits for three minutes. |
-| `records-grow-when-full` | Sends resume at 450 MiB free, given its index of 104 MiB. Its disks of 600 MiB had 431 once the large channel was gone, on `91586223` too. | The disks have 650 MiB, and are still filled until `DISK_FULL`. |
+| `heartbeat-outgrows-a-frame` | A founder sometimes wins no election, and is then handed its 500 shards at five a second. That outlasted the set-up's minute in 3 of 5 runs, and in 1 of 3 on `91586223`. | A longer wait was tried and taken back, so the case still fails now and then. |
+| `records-grow-when-full` | Sends resume at 450 MiB free, given its index of 104 MiB. Its disks of 600 MiB had 431 once the large channel was gone, on `91586223` too. | It passed with disks of 650 MiB. That was taken back, so the case fails. |
 
 **Six missed their set-up once**, and passed unchanged when they were run again. Three Go cases had started before the Go client was built.
 `topic-deletion-fills-disks`, `failover-in-a-drain-stalls-live-holders` and `fleet-drain-starves-resumes` each reported that a node had waited for a core longer than it had run.

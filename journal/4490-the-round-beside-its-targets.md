@@ -75,5 +75,5 @@ A full run from a clean checkout passed on `fa6032ec`. A second run of the same 
 
 - Gateways, outputs in the worker's zone, several syncs in flight, a bound on waiting replays, and parts with private state for `Node`.
 - `cold-rebuild`, 10,000 clients, and a new run on forty machines. The rule that adds workers and the one that keeps them off the disk's core were not shown to gain for `tokens`.
-- `scripts/nightly` has not run whole. All cases ran in two parts, on different commits (4420, 4430), and only a few of about 900 mutants. Five stale cases of 4430 were mended without a second reader, and two of those by a larger limit in the set-up.
+- `scripts/nightly` has not run whole. All cases ran in two parts, on different commits (4420, 4430), and only a few of about 900 mutants. Three stale cases of 4430 were mended without a second reader. Two more had been given larger limits. Those are taken back, so they fail the nightly run, and are known issues.
 - The check on real nodes ran on `5e84f3e1`, one small change of the broker before the last. No fixture of format 9 has been recorded, and the next change of a stored byte must do that first.

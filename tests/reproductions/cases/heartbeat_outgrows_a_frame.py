@@ -3,15 +3,11 @@ import asyncio, os
 import runnel
 from cluster import Cluster
 from probes import failing, probe_until_served, tally
-from verdict import judge, require, say
+from verdict import judge, say
 
 
 async def main():
-    cluster = Cluster(3, shards=int(os.environ.get("SHARDS", 1500)), start=False)
-    for node in cluster.ids:
-        cluster.start(node)
-    # A founder that begins late is handed its 500 shards at five a second.
-    require(cluster.comes_to_rest(180), "The cluster did not start.")
+    cluster = Cluster(3, shards=int(os.environ.get("SHARDS", 1500)))
     client = runnel.Client(cluster.servers)
     channels = {n: f"probe{n}" for n in range(100)}
     say("At the start:", tally(await probe_until_served(client, channels, 30)))

@@ -6,8 +6,7 @@ from wire import TEXT, TURNED_AWAY, Http, Native, admin, crowd, disperse, pb, pr
 
 CHANNELS, SECONDS = 1_500_000, 1000
 require(int(os.environ.get("LIMIT", 0)) >= 1500, "This case is slow. Run it with LIMIT=1500.")
-# Sends resume at 1.25 * (256 MiB + the index) free, which is 450 MiB. The index and the log keep 170 MiB.
-cluster = secure_cluster(disk_mib=650)
+cluster = secure_cluster(disk_mib=600)
 access = token("mallory", "send", "chat", prefix="m/")
 done, made = processes.Value("i", 0), processes.Value("i", 0)
 
@@ -57,17 +56,17 @@ size = 1000
 for creator in crowd(3, for_own_names, create, admin()):
     creator.join(200)
 require(made.value >= CHANNELS, f"Only {made.value} channels were made.")
-say(f"{done.value} channels have one empty message each. MiB used of 650:", cluster.used_mib())
+say(f"{done.value} channels have one empty message each. MiB used of 600:", cluster.used_mib())
 filler, end = Http(1, admin()), time.time() + 120
 while b"DISK_FULL" not in filler("POST", "/v1/topics/chat/m/big", b"x" * (1 << 20), TEXT)[1]:
     require(time.time() < end, "DISK_FULL never came.")
 time.sleep(3)
 before, done.value, size = cluster.used_mib(), 0, 40
-say("Sends are refused with DISK_FULL. MiB used of 650:", before)
+say("Sends are refused with DISK_FULL. MiB used of 600:", before)
 attackers, began = crowd(3, for_own_names, grow, access), time.time()
 while time.time() < began + SECONDS and not cluster.down() and done.value < CHANNELS:
     time.sleep(20)
-    say(f"{done.value} records have grown. MiB used of 650:", cluster.used_mib())
+    say(f"{done.value} records have grown. MiB used of 600:", cluster.used_mib())
 time.sleep(20)
 disperse(attackers)
 seconds, exited, restarts = time.time() - began, cluster.down(), 0
@@ -85,7 +84,7 @@ while status != 204 and time.time() < end:
     is_deleted = is_deleted or cluster.cli("channel", "delete", "--topic", "chat", "m/big", "--force", "--deadline", "3s").returncode == 0
     status = Http(3, admin())("POST", "/v1/topics/chat/other", b"x", TEXT)[0]
 cluster.show_status()
-say("MiB used of 650:", cluster.used_mib())
+say("MiB used of 600:", cluster.used_mib())
 judge(not exited and status == 204,
       f"{done.value} records grew in {seconds:.0f} s after DISK_FULL, and {len(exited)} nodes exited. After {restarts} restarts in up to 90 s, "
       f"the large channel was {'' if is_deleted else 'not '}deleted, and a send gave {status}.")
