@@ -16,7 +16,7 @@ from stored_node import handler_for, node, read_all
 from runnel.turns import Turns
 
 
-@pytest.fixture(params=["a6452b6b", "34fe1255", "388f9cfb"])
+@pytest.fixture(params=["a6452b6b", "34fe1255", "388f9cfb", "38686322"])
 def stored(request: pytest.FixtureRequest, tmp_path: Path) -> Path:
     archive = Path(__file__).parent / "stored" / f"{request.param}.tar.xz"
     subprocess.run(["tar", "--no-same-owner", "-xf", archive], cwd=tmp_path, check=True)

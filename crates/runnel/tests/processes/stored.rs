@@ -156,18 +156,25 @@ async fn finalize(folders: &Path) {
     until("the upgrade is finalized", async || call("cluster finalize").await.status == Some(0)).await;
 }
 
+async fn assert_opens_whole_with_and_without_a_finalize(name: &str) {
+    for finalizes in [false, true] {
+        let root = unpack(name);
+        if finalizes {
+            finalize(root.path()).await;
+        }
+        assert_opens_whole(root.path(), root.path()).await;
+    }
+}
+
+/// These have blocks, and rows both before and after their checkpoints.
+#[tokio::test(flavor = "multi_thread")]
+async fn killed_folders_of_format_9_open_as_they_are_and_are_whole_after_a_finalize() {
+    isolated(async |_| assert_opens_whole_with_and_without_a_finalize("format-9-38686322").await).await;
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn killed_folders_of_format_8_open_as_they_are_and_are_whole_after_a_finalize() {
-    isolated(async |_| {
-        for finalizes in [false, true] {
-            let root = unpack("format-8-388f9cfb");
-            if finalizes {
-                finalize(root.path()).await;
-            }
-            assert_opens_whole(root.path(), root.path()).await;
-        }
-    })
-    .await;
+    isolated(async |_| assert_opens_whole_with_and_without_a_finalize("format-8-388f9cfb").await).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -302,28 +309,32 @@ async fn assert_recorded_messages(answers: &[Value]) {
     }
 }
 
+async fn assert_cold_history_outlasts_a_finalize(name: &str) {
+    let root = unpack(name);
+    let (bucket, packs) = fill_bucket(root.path()).await;
+    assert!(packs > 0);
+    let _nodes = serve_with(&bucket, root.path());
+    until_healthy().await;
+    let answers: Vec<Value> =
+        serde_json::from_slice(&fs::read(root.path().join("answers.json")).unwrap()).unwrap();
+    assert_recorded_messages(&answers).await;
+    until("the upgrade is finalized", async || call("cluster finalize").await.status == Some(0)).await;
+    for step in
+        ["cluster erase --timeout 50s", "cluster prune-bucket --abandon-other-copies", "cluster prune-bucket"]
+    {
+        run(bucket.introduce_much_later(&mut runnel(step))).await.ok();
+        assert_recorded_messages(&answers).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn cold_history_of_format_9_reads_back_before_and_after_a_finalize_an_erase_and_a_prune() {
+    isolated(async |_| assert_cold_history_outlasts_a_finalize("format-9-38686322-bucket").await).await;
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn cold_history_of_format_8_reads_back_before_and_after_a_finalize_an_erase_and_a_prune() {
-    isolated(async |_| {
-        let root = unpack("format-8-388f9cfb-bucket");
-        let (bucket, packs) = fill_bucket(root.path()).await;
-        assert!(packs > 0);
-        let _nodes = serve_with(&bucket, root.path());
-        until_healthy().await;
-        let answers: Vec<Value> =
-            serde_json::from_slice(&fs::read(root.path().join("answers.json")).unwrap()).unwrap();
-        assert_recorded_messages(&answers).await;
-        until("the upgrade is finalized", async || call("cluster finalize").await.status == Some(0)).await;
-        for step in [
-            "cluster erase --timeout 50s",
-            "cluster prune-bucket --abandon-other-copies",
-            "cluster prune-bucket",
-        ] {
-            run(bucket.introduce_much_later(&mut runnel(step))).await.ok();
-            assert_recorded_messages(&answers).await;
-        }
-    })
-    .await;
+    isolated(async |_| assert_cold_history_outlasts_a_finalize("format-8-388f9cfb-bucket").await).await;
 }
 
 /// The packs of formats 6 and 7 are sealed anew.

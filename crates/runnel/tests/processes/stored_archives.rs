@@ -86,6 +86,11 @@ async fn archives_of_format_8_restore_whole_and_take_further_backups() {
     isolated(async |_| assert_restores_and_grows("archives-8-388f9cfb").await).await;
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn archives_of_format_9_restore_whole_and_take_further_backups() {
+    isolated(async |_| assert_restores_and_grows("archives-9-38686322").await).await;
+}
+
 async fn assert_restores_and_grows(fixture: &str) {
     let root = unpack(fixture);
     let root = root.path();
