@@ -874,3 +874,5 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [3013](3013-the-last-check-of-the-bug-round.md) The last check of the promises after the fixes.
 - [3420](3420-a-time-has-come-when-most-clocks-have-reached-it.md) A time has come when most members' clocks have reached it.
 - [3421](3421-a-gap-destroys-nothing.md) A gap that no monotonic clock has measured destroys nothing.
+- [4500](4500-the-proxy-waited-for-the-end.md) A test's proxy waited for a connection to end.
+- [4501](4501-a-reckoning-lowered-the-latest-bound.md) A reckoning lowered the latest bound on the time.

@@ -969,6 +969,8 @@ impl Clock {
     fn narrow_with_own(&mut self, least: Micros, most: Micros, latest: Micros, floor: Micros) {
         let most = most.min(least + BLUR);
         let (earliest, latest) = match self.sound_vote().filter(|_| self.own.trust != Trust::Unknown) {
+            // A reckoning may have begun from a step that a pause had hidden, so it never lowers the latest bound.
+            Some(own) if self.reckons() => (own.least.clamp(least, most), latest.max(own.most)),
             Some(own) if latest - own.most <= NEAR => (own.least.clamp(least, most), own.most),
             Some(own) => (own.least.clamp(least, most), latest),
             None => (least, latest),

@@ -231,9 +231,7 @@ proptest! {
     }
 }
 
-/// A known issue, which the property above finds now and then (journal 4490).
 #[test]
-#[should_panic(expected = "the bounds miss the true time")]
 fn the_bounds_hold_after_two_pauses_and_three_steps_of_the_own_clock() {
     let mut node = Node::new(107);
     node.elapsed += 7_819;
