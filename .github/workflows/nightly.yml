@@ -23,6 +23,7 @@ jobs:
         slice: [1/6, 2/6, 3/6, 4/6, 5/6, 6/6]
         include:
           - { part: fuzzers, slice: 1/1 }
+          - { part: properties, slice: 1/1 }
           - { part: promises, slice: 1/1 }
     steps:
       - uses: actions/checkout@v4

@@ -1,4 +1,4 @@
-"""Runs every reproduction, the fuzzers, the check of the promises and every mutant, a part at a time."""
+"""Runs every reproduction, the fuzzers, new cases of the properties, the promises and every mutant."""
 
 import argparse
 import fcntl
@@ -15,7 +15,7 @@ from dataclasses import dataclass, replace
 from pathlib import Path
 
 from run import TARGET, Run, run_and_report, with_preparations
-from suites import CORES, NAMESPACES, PREPARATIONS, Step
+from suites import CARGO_TEST, CORES, NAMESPACES, PREPARATIONS, Step
 
 ROOT = Path(__file__).resolve().parents[2]
 FOLDER = TARGET / "nightly"
@@ -23,7 +23,7 @@ GIB = 1 << 30
 CORES_PER_JOB = 4
 # The size of a scratch copy in which mutants are built.
 GIB_PER_MUTANT_JOB = 6
-PARTS = ("cases", "fuzzers", "promises", "mutants")
+PARTS = ("cases", "fuzzers", "properties", "promises", "mutants")
 FUZZERS = ("fuzz-http", "fuzz-native")
 # The slowest case needs this many seconds.
 CASE_LIMIT = 1500
@@ -88,6 +88,12 @@ def plan(options: Options, free_gib: float) -> list[Step]:
             f" {suite} --logs {FOLDER}/logs/fuzzers {shlex.join(FUZZERS)}",
             clients,
             NAMESPACES,
+        ),
+        Step(
+            "properties",
+            "export PROPTEST_RNG_SEED=$RANDOM$RANDOM PROPTEST_CASES=20000; echo Seed $PROPTEST_RNG_SEED;"
+            f" {CARGO_TEST} $(scripts/testing/unit-targets) && tests/compat/test",
+            system=("javac",),
         ),
         Step(
             "promises",

@@ -1,6 +1,7 @@
 /** The protocol's own suite, as it is published. Successive requests go to different nodes. */
 
 import { runConformanceTests } from "@durable-streams/server-conformance-tests";
+import fc from "fast-check";
 import { afterAll, beforeEach, expect, vi } from "vitest";
 
 import { Cluster } from "./cluster.js";
@@ -17,6 +18,8 @@ beforeEach(({ task }) => {
   const began = performance.now();
   return () => expect(performance.now() - began).toBeLessThan(DEFAULT_TIMEOUT_MS);
 });
+
+fc.configureGlobal({ seed: Number(process.env.PROPTEST_RNG_SEED ?? 1) });
 
 const cluster = await Cluster.start();
 afterAll(() => cluster.stop());
