@@ -327,7 +327,7 @@ pub struct Room {
     pub checkpoints: u64,
     /// What all segments take, with their garbage.
     pub segment_bytes: u64,
-    /// About how much a copy of each space's last checkpoint would take, in the order of the spaces.
+    /// About how much a copy of each space's last checkpoint would take, or an import has stored, in the order of the spaces.
     pub spaces: Vec<(SpaceId, u64)>,
 }
 

@@ -213,6 +213,8 @@ impl DiskRoom {
     /// Whether a checkpoint should begin now, because as much `work` again as since the last one would make the disk
     /// nearly full. Only a checkpoint lets that log be reclaimed. Too little of it would not be worth one.
     pub fn is_filling_with(&self, work: u64) -> bool {
+        // Each batch fills whole sectors, so a quiet log takes several times its work.
+        let work = work.max(self.most_free_bytes.saturating_sub(self.room.free_bytes));
         let left = self.above(self.room.threshold_bytes);
         left != 0 && work >= left.max(self.room.threshold_bytes / 8)
     }

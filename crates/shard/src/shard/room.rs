@@ -46,6 +46,8 @@ pub struct Demand {
     pub(super) waiting_since: Option<Instant>,
     /// By how much an earlier transfer outgrew the leader's estimate of it.
     pub(super) underestimate: u64,
+    /// That says nothing about a shard which has since shrunk below this.
+    pub(super) underestimate_lapses_below: u64,
     /// A move that needs another copy was too slow for its sender's log, so each of these doubles its rate.
     pub(super) copies_received: u32,
     /// Since when leaders have said that the shard is stopped, while the other voters have got no further.
@@ -313,9 +315,11 @@ impl Shard {
 
     /// About how much room the shard takes, as the leader has it.
     pub fn current_bytes(&self, cx: ReadContext) -> u64 {
+        let shard_bytes = self.demand.catch_up.shard_bytes;
         match self.leads() {
             true => cx.quotas.room.size_of(self.state.space),
-            false => self.demand.catch_up.shard_bytes + self.demand.underestimate,
+            false if shard_bytes < self.demand.underestimate_lapses_below => shard_bytes,
+            false => shard_bytes + self.demand.underestimate,
         }
     }
 

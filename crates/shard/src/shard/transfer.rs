@@ -67,6 +67,8 @@ struct Pull {
     /// The leader's estimate of the transfer's size, and how much has come.
     estimated_bytes: u64,
     received_bytes: u64,
+    /// That estimate without what earlier attempts have added.
+    leader_bytes: u64,
     /// The rest does not fit on the disk at present, so no chunk is asked for.
     is_paused: bool,
 }
@@ -203,9 +205,11 @@ impl Shard {
         if let Some(pull) = &mut transfer.pull {
             pull.is_paused = expected_bytes >= room;
             if pull.is_paused && expected_bytes == 0 {
-                // The next attempt must wait for more room than this one had.
-                let least = pull.received_bytes + pull.received_bytes / 4;
-                self.demand.underestimate = least.saturating_sub(self.demand.catch_up.shard_bytes);
+                // The next attempt must wait for more room than this one has taken. Chunks are not packed, so their size says little.
+                let stored_bytes = cx.quotas.room.size_of(pull.space);
+                let least = stored_bytes + stored_bytes / 4;
+                self.demand.underestimate = least.saturating_sub(pull.leader_bytes);
+                self.demand.underestimate_lapses_below = pull.leader_bytes - pull.leader_bytes / 4;
             }
         }
         if let Some(last) = transfer.pull.as_ref().and_then(|pull| cx.quotas.last_chunk(pull.from)) {
@@ -242,6 +246,7 @@ impl Shard {
                 progress_at: now,
                 estimated_bytes: size,
                 received_bytes: 0,
+                leader_bytes: self.demand.catch_up.shard_bytes,
                 is_paused: false,
             });
         }

@@ -1,6 +1,6 @@
 //! Judges and reports the disk's room. A step of reclaiming can read for minutes, so no report waits for one.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use parking_lot::Mutex;
 use runnel_model::ids::SpaceId;
@@ -55,6 +55,8 @@ impl Gauge {
         // A space's size is its messages, and an equal share of the index.
         let (spaces, sizes) = (view.catalog.summaries.keys(), self.sizes.lock().clone());
         let index_share = view.index.bytes() / spaces.len().max(1) as u64;
+        // One that is being imported has no summary yet.
+        let spaces = BTreeSet::from_iter(spaces.chain(sizes.keys())).into_iter();
         room.spaces = spaces.map(|space| (*space, sizes.get(space).unwrap_or(&0) + index_share)).collect();
         let is_news = reported.room.as_ref().is_none_or(|(before, logged_before)| {
             let change = before.free_bytes.abs_diff(room.free_bytes).saturating_add(logged - logged_before);
