@@ -109,6 +109,8 @@ pub struct Config {
     pub move_bytes_per_second: u64,
     /// About how many channels a pool keeps in memory in each shard. The rest wait in the index.
     pub pool_channels: usize,
+    /// The same for all pools of all shards that a node leads. Each channel takes up to about 500 bytes.
+    pub all_pool_channels: usize,
     /// How much memory a node's replicas may together use for their newest messages, which are then read without the disk.
     pub recent_bytes: usize,
     /// They keep none for longer than this.
@@ -184,6 +186,7 @@ impl Default for Config {
             commit_delay: millis(5),
             move_bytes_per_second: 64 << 20,
             pool_channels: 4_096,
+            all_pool_channels: 256 << 10,
             recent_bytes: 128 << 20,
             recent_age: Duration::from_secs(10),
             absence: Duration::from_secs(3),

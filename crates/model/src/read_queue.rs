@@ -3,8 +3,8 @@
 //! A read for a client passes three stages:
 //!
 //! 1. It waits in its connection's ready set until the connection has a free slot for its kind of read.
-//! 2. It waits in a [`FairQueue`]. The driver has one for [small](Ticket::is_small) reads and one for the rest,
-//!    each with its own threads, so a holder that is a few messages behind never waits for a long read.
+//! 2. It waits in a [`FairQueue`]. The driver has one for each [`Length`], with its own threads. So a holder that is a few
+//!    messages behind never waits for a long read, and nor does the replay of a short conversation.
 //! 3. It gets one slice of a thread's time, unless it has been [cancelled](Ticket::skipped). A backlog is delivered as
 //!    far as it has been read. A page comes back for more slices, ahead of those that have not begun.
 
@@ -41,21 +41,47 @@ impl Place {
     }
 }
 
+/// How many messages a read may give, which decides whom it can wait for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Length {
+    Small,
+    Short,
+    Long,
+}
+
+impl Length {
+    /// The most messages of a small read. A holder that lacks no more is nearly caught up.
+    pub const SMALL: u64 = 32;
+    /// The most of a short one. That is a usual conversation or answer, and half of a full page.
+    const SHORT: u64 = 500;
+
+    pub fn of(messages: u64) -> Length {
+        match messages {
+            ..=Length::SMALL => Length::Small,
+            ..=Length::SHORT => Length::Short,
+            _ => Length::Long,
+        }
+    }
+}
+
 /// What a driver needs to know of a read for a client. Copies are cancelled together.
 #[derive(Clone, Debug)]
 pub struct Ticket {
     /// Where it queues.
     pub place: Place,
-    /// It is for only a few messages.
-    pub is_small: bool,
+    pub length: Length,
     id: JobId,
     is_cancelled: Arc<AtomicBool>,
 }
 
 impl Ticket {
     /// The ticket of a job that is wanted.
-    pub fn new(id: JobId, place: Place, is_small: bool) -> Ticket {
-        Ticket { place, is_small, id, is_cancelled: Arc::default() }
+    pub fn new(id: JobId, place: Place, length: Length) -> Ticket {
+        Ticket { place, length, id, is_cancelled: Arc::default() }
+    }
+
+    pub fn is_small(&self) -> bool {
+        self.length == Length::Small
     }
 
     pub fn cancel(&self) {

@@ -150,6 +150,7 @@ pub fn run(
     let mut limits = runnel_model::config::Config::default();
     limits.cache_bytes = config.cache_bytes.unwrap_or(limits.cache_bytes);
     limits.recent_bytes = (limits.cache_bytes / 8) as usize;
+    limits.all_pool_channels = (limits.cache_bytes / 4_096) as usize;
     limits.session_bytes = config.session_bytes.unwrap_or(limits.session_bytes);
     limits.move_bytes_per_second = config.move_rate.unwrap_or(limits.move_bytes_per_second);
     (limits.needs_tokens, limits.per_connection) = (config.token_keys.is_some(), config.per_connection);

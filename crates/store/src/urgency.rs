@@ -33,7 +33,7 @@ pub fn urgency(parts: &Parts, task: Task, demands: Demands) -> Urgency {
     let index = || parts.ledger.view().index.merge_urgency();
     let erasing = Urgency::full_if(demands.is_erasure_due && demands.is_erasing);
     match task {
-        Task::Replay | Task::Backlog | Task::Import => Urgency::NONE,
+        Task::Replay | Task::ShortReplay | Task::Backlog | Task::Import => Urgency::NONE,
         // The sender keeps its log for as long as an export takes, and a move is one way to make room.
         Task::Export | Task::Packing => room(),
         Task::Checkpoint | Task::Tidying => room().max(erasing),

@@ -61,6 +61,19 @@ impl Conditions {
         is_open.then(|| ways.iter().filter_map(|way| self.delays.get(way)).sum())
     }
 
+    /// A client has no path to a node that has joined, until it has reached a known node that hears the control group.
+    pub(super) fn hide_unknown_nodes(&mut self, known: &mut BTreeSet<NodeId>, cluster: &Cluster) {
+        let seats = &cluster.shards[0];
+        let has_news = |&node: &NodeId| {
+            let heard = seats.node_ids().filter(|&seat| self.added_round_trip(node, seat).is_some());
+            self.machine(node).is_near_client && 2 * heard.count() > seats.nodes.len()
+        };
+        if known.iter().any(has_news) {
+            known.extend(self.machines.keys());
+        }
+        self.machines.iter_mut().for_each(|(node, machine)| machine.is_near_client &= known.contains(node));
+    }
+
     pub(super) fn has_cut_link(&self, node: NodeId) -> bool {
         self.cuts.iter().any(|&(from, to)| from == node || to == node)
     }

@@ -12,7 +12,7 @@ mod obligations;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use runnel_client::diagnosis::{Cause, Diagnosis, Problem};
+use runnel_client::diagnosis::{Cause, Diagnosis, Problem, ShardState};
 use runnel_proto::wire::{Cluster, Shard};
 use runnel_proto::{NodeId, ShardId};
 use serde::{Deserialize, Serialize};
@@ -47,6 +47,8 @@ pub struct Judge {
     shards: BTreeMap<u32, Watched>,
     /// The nodes that had a fault when one of their shards was split. They are forgotten after [`PATIENCE`] without any.
     may_lack_a_half: BTreeSet<NodeId>,
+    /// The nodes whose addresses the client can have learnt.
+    known: BTreeSet<NodeId>,
     /// How much there was to judge.
     pub exercised: Exercised,
 }
@@ -81,6 +83,7 @@ impl Judge {
         let watched =
             Watched { served_at: now, slow_at: now, excused_at: now, maybe_able_at: now, disagreement };
         Judge {
+            known: conditions.machines.keys().copied().collect(),
             obligations: Obligations::new(conditions, cluster, now),
             cluster: cluster.clone(),
             now,
@@ -103,7 +106,8 @@ impl Judge {
     }
 
     /// Takes the present faults and placement. Call it several times a second, and before judging.
-    pub fn observe(&mut self, conditions: Conditions, cluster: &Cluster, now: Moment) {
+    pub fn observe(&mut self, mut conditions: Conditions, cluster: &Cluster, now: Moment) {
+        conditions.hide_unknown_nodes(&mut self.known, cluster);
         let has_changed = conditions != *self.conditions();
         if has_changed {
             self.changed_at = now;
@@ -199,10 +203,13 @@ impl Judge {
             let is_unable = asked_at >= shard.maybe_able_at + PATIENCE;
             let is_out = asked_at >= shard.served_at + PATIENCE;
             let is_serving = asked_at >= shard.slow_at + PROMPT.1;
+            // A probe is delivered from memory, so it shows nothing about the backlogs on a leader's disk.
+            let may_not_read = health.state == ShardState::NotDelivering
+                && health.leader.is_some_and(|it| self.conditions().machine(NodeId(it)).is_disk_hung);
             let flaw = match problem {
                 None if is_unable => Some("hides that it has no majority"),
                 None if is_out => Some("hides that it does not serve"),
-                Some(_) if is_serving && health.state.is_stopped() => {
+                Some(_) if is_serving && health.state.is_stopped() && !may_not_read => {
                     Some("calls it stopped while it serves")
                 }
                 Some(problem) if is_out => self.flaw_in(problem),

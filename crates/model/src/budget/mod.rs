@@ -13,7 +13,7 @@
 use std::time::Duration;
 
 use crate::cold::{ColdWork, PackKind};
-use crate::read_queue::Ticket;
+use crate::read_queue::{Length, Ticket};
 use crate::storage::Job;
 use crate::time::Instant;
 
@@ -60,6 +60,8 @@ pub enum Task {
     Import,
     /// Clients' long pages, and backups.
     Replay,
+    /// Clients' short pages. They rest too, but not for the long ones' costs.
+    ShortReplay,
     /// Long reads for holds and tails. Those are messages on their way, so they yield least.
     Backlog,
 }
@@ -75,8 +77,10 @@ impl Task {
             (Job::Export(_, export), _) => (!export.is_urgent).then_some(Task::Export),
             (Job::Backup(..), _) => Some(Task::Replay),
             (Job::Cold(_, job), _) => Some(Task::of_cold(&job.work)),
-            (Job::Load(..), _) | (_, None | Some(Ticket { is_small: true, .. })) => None,
-            (_, Some(ticket)) => Some(if ticket.place.is_page() { Task::Replay } else { Task::Backlog }),
+            (Job::Load(..), _) | (_, None | Some(Ticket { length: Length::Small, .. })) => None,
+            (_, Some(ticket)) if !ticket.place.is_page() => Some(Task::Backlog),
+            (_, Some(Ticket { length: Length::Short, .. })) => Some(Task::ShortReplay),
+            (_, Some(_)) => Some(Task::Replay),
         }
     }
 
@@ -94,7 +98,7 @@ impl Task {
         match self {
             Task::Erasure | Task::Packing => 0.05,
             Task::Merge => 0.08,
-            Task::Checkpoint | Task::Tidying | Task::Export | Task::Replay => 0.1,
+            Task::Checkpoint | Task::Tidying | Task::Export | Task::Replay | Task::ShortReplay => 0.1,
             Task::Import | Task::Backlog => 0.5,
         }
     }
@@ -152,7 +156,7 @@ impl Resource {
         match self {
             Resource::Cores => cost.cpu.as_secs_f64(),
             Resource::Disk => cost.elapsed.as_secs_f64(),
-            Resource::Workers if task == Task::Replay => cost.cpu.as_secs_f64(),
+            Resource::Workers if matches!(task, Task::Replay | Task::ShortReplay) => cost.cpu.as_secs_f64(),
             Resource::Workers => 0.0,
         }
     }

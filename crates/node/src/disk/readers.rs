@@ -29,6 +29,7 @@ pub(super) struct Readers {
     small_reads: ReadPool,
     /// Each task has its own threads, so that one's rests hold up no other.
     replays: ReadPool,
+    short_replays: ReadPool,
     backlogs: ReadPool,
     exports: ReadPool,
     /// The node's own reads that never rest: entries for followers, chunks of urgent transfers, and leaders' sweeps.
@@ -48,6 +49,7 @@ impl Readers {
             loads: pool("load", 32),
             small_reads: pool("small-read", 32),
             replays: pool("read", 128),
+            short_replays: pool("short-read", 128),
             backlogs: pool("backlog", 128),
             exports: pool("export", 32),
             own_reads: pool("own-read", 32),
@@ -59,8 +61,16 @@ impl Readers {
         Ok(readers)
     }
 
-    fn pools(&self) -> [&ReadPool; 6] {
-        [&self.loads, &self.small_reads, &self.replays, &self.backlogs, &self.exports, &self.own_reads]
+    fn pools(&self) -> [&ReadPool; 7] {
+        [
+            &self.loads,
+            &self.small_reads,
+            &self.replays,
+            &self.short_replays,
+            &self.backlogs,
+            &self.exports,
+            &self.own_reads,
+        ]
     }
 
     pub fn run(&self, job: Job, ticket: Option<Ticket>) {
@@ -68,6 +78,7 @@ impl Readers {
             // A whole shard waits for these, so they never queue behind somebody's backlog.
             (Job::Load(..), _) => &self.loads,
             (_, Some(Task::Replay)) => &self.replays,
+            (_, Some(Task::ShortReplay)) => &self.short_replays,
             (_, Some(Task::Export)) => &self.exports,
             (_, Some(_)) => &self.backlogs,
             (_, None) if ticket.is_some() => &self.small_reads,
@@ -127,6 +138,7 @@ impl<R: Fn(Result<Done, Error>)> Worker<R> {
 mod tests {
     use crossbeam_channel::unbounded;
     use runnel_model::ids::{SpaceId, TopicId};
+    use runnel_model::read_queue::Length;
     use runnel_model::storage::{JobId, List};
     use runnel_store::memory::Drive;
     use runnel_store::{Opened, Options};
@@ -134,6 +146,8 @@ mod tests {
     use super::*;
     use crate::disk::Disk;
     use crate::disk::pool::STANDING_THREADS;
+
+    const PAGE: Place = Place { owner: (0, true), flow: 0, has_begun: false };
 
     fn listing(id: JobId) -> Job {
         let (space, topic, (prefix, after, so_far)) = (SpaceId(1), TopicId(1), Default::default());
@@ -161,7 +175,7 @@ mod tests {
             )
             .unwrap();
             for id in (0..STANDING_THREADS as u64).map(JobId) {
-                disk.run(listing(id), Some(Ticket::new(id, Place::default(), false)));
+                disk.run(listing(id), Some(Ticket::new(id, PAGE, Length::Long)));
             }
             disk.run(job, ticket);
             disk.wake(false);
@@ -177,8 +191,10 @@ mod tests {
     }
 
     #[test]
-    fn a_small_read_waits_for_no_long_one() {
-        assert!(passes_long_reads(listing(JobId(9)), Some(Ticket::new(JobId(9), Place::default(), true))));
+    fn neither_a_small_read_nor_a_short_page_waits_for_a_long_one() {
+        for length in [Length::Small, Length::Short] {
+            assert!(passes_long_reads(listing(JobId(9)), Some(Ticket::new(JobId(9), PAGE, length))));
+        }
     }
 
     #[test]

@@ -32,8 +32,8 @@ use crate::audit::Act;
 use crate::prefetch::{prefetch_line, prefetch_room};
 use crate::state::HoldId;
 
-/// How much one iteration of the engine serves from memory to holds, and again to calls, so that live messages go between.
-/// Holds then wait for the next. Any caller can repeat a large read, so those go to the disk, where subjects take turns.
+/// How much one iteration of the engine serves from memory to holds and listings, and again to calls, so that live messages go between.
+/// Holds and listings then wait for the next. Any caller can repeat a large read, so those go to the disk, where subjects take turns.
 const MAX_COPIED_BYTES: usize = 4 << 20;
 /// A connection is closed when one turn has this much for it. Deliveries and pages stop long before, but one
 /// frame can ask a million small questions, and their answers would take gigabytes.
@@ -73,7 +73,7 @@ pub enum Turn {
 pub enum ReadKind {
     /// A hold, a lease or a follow that tails a channel, if it is nearly caught up.
     Near,
-    /// Any other follow that is near the channel's end. An HTTP server makes all its callers' follows on one connection.
+    /// Any other follow that is near the channel's end, or asks for little. An HTTP server makes all its callers' follows on one connection.
     ShortPage,
     /// A `read`, a `list`, or a follow that loads what a channel has.
     Page,
@@ -469,6 +469,11 @@ impl Clients {
 
     pub fn count_copied_for_hold(&mut self, bytes: u32) {
         self.copied_for_holds += bytes as usize;
+    }
+
+    /// Counts the work for a page of a listing, as if so many bytes had been copied.
+    pub fn count_listed(&mut self, bytes: usize) {
+        self.copied_for_holds += bytes;
     }
 
     /// Queues a hold whose suspension or back-off has ended.

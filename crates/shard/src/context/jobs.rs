@@ -10,7 +10,7 @@ use runnel_model::cold::{ColdJob, ColdWork};
 use runnel_model::config::STALL;
 use runnel_model::ids::{ConnectionId, Map, ReplicaId, SubjectId};
 use runnel_model::message::Address;
-use runnel_model::read_queue::{Place, Ticket};
+use runnel_model::read_queue::{Length, Place, Ticket};
 use runnel_model::storage::{Job, JobId};
 use runnel_model::time::Instant;
 use runnel_proto::wire::Cluster;
@@ -181,13 +181,13 @@ impl Jobs {
         shard: ShardId,
         client: (SubjectId, ConnectionId),
         kind: ReadKind,
-        is_small: bool,
+        length: Length,
     ) -> JobId {
         let (subject, connection) = client;
         let id = self.expect(shard, Purpose::Client { connection, kind });
         let place = Place { owner: (subject.0, kind.is_page()), flow: connection.0, has_begun: false };
         self.expected.get_mut(&id).expect("it has just been added").ticket =
-            Some(Ticket::new(id, place, is_small));
+            Some(Ticket::new(id, place, length));
         id
     }
 

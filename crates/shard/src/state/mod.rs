@@ -19,6 +19,7 @@ mod sessions;
 mod table;
 mod topics;
 mod unsaved;
+mod unsaved_order;
 
 use std::collections::VecDeque;
 use std::sync::Arc;

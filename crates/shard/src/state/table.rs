@@ -19,6 +19,7 @@ use runnel_proto::id;
 use smallvec::SmallVec;
 
 use super::decoded::{DecodedRecords, Place};
+use super::unsaved_order::{UnsavedOrder, ascending};
 use crate::prefetch::{Stage, prefetch, prefetch_line};
 
 id! {
@@ -150,6 +151,8 @@ pub struct Table {
     free: Vec<SlotId>,
     dirty: Vec<SlotId>,
     saving: Vec<SlotId>,
+    dirty_order: UnsavedOrder,
+    saving_order: UnsavedOrder,
     wanted: Records,
     hand: usize,
     /// Steps that the hand is behind the time.
@@ -637,6 +640,18 @@ impl Table {
         self.dirty.iter().chain(&self.saving).filter(is_wanted).map(|&id| (self.key(id), self.encoded(id)))
     }
 
+    /// Does a bounded share of the work that makes [`Table::unsaved_by_name`] quick. Says how many slots that must still look through.
+    pub fn order_unsaved(&mut self) -> usize {
+        let key = |id: SlotId| self.slots[id.0 as usize].key();
+        self.dirty_order.extend(&self.dirty, key) + self.saving_order.extend(&self.saving, key)
+    }
+
+    /// The slots that the index does not have yet, with names that begin with `prefix` and come after `after`, in their order.
+    pub fn unsaved_by_name<'a>(&'a self, prefix: Key<'a>, after: &'a [u8]) -> impl Iterator<Item = SlotId> {
+        let runs = self.dirty_order.runs(&self.dirty).chain(self.saving_order.runs(&self.saving));
+        ascending(runs, prefix, after, |id| self.key(id))
+    }
+
     /// Adds up to `most` changed records to a copy. No record may have changed since the copy was begun.
     pub(super) fn copy_changed(&mut self, copy: &mut RecordCopy, most: usize) {
         let rest = &self.dirty[copy.slots()..];
@@ -672,6 +687,7 @@ impl Table {
         assert!(self.saving.is_empty(), "one checkpoint runs at a time");
         self.copy_changed(&mut copy, usize::MAX);
         self.saving = std::mem::take(&mut self.dirty);
+        self.saving_order = std::mem::take(&mut self.dirty_order);
         for (id, is_stored) in self.saving.iter().zip(copy.is_stored) {
             let flags = &mut self.slots[id.0 as usize].flags;
             let listed = if *flags & UNREAD != 0 { LISTED } else { 0 };
@@ -681,6 +697,7 @@ impl Table {
     }
 
     pub fn saved(&mut self) {
+        self.saving_order = UnsavedOrder::default();
         for id in std::mem::take(&mut self.saving) {
             self.slots[id.0 as usize].flags &= !SAVING;
         }

@@ -9,6 +9,7 @@ use std::time::Duration;
 use runnel_engine::WorkerDelays;
 use runnel_model::budget::{Budget, Cost, Debt, PERIOD, Task, Waits};
 use runnel_model::config::Config;
+use runnel_model::storage::Done;
 use runnel_model::time::Instant;
 use runnel_store::{Options, Store};
 
@@ -37,6 +38,9 @@ pub struct Background {
     chunk_share: f64,
     extent_share: f64,
     read_share: f64,
+    chunk_bytes: usize,
+    /// The task whose job is running, if that is charged for what it gives.
+    unmeasured: Option<Task>,
 }
 
 impl Background {
@@ -54,6 +58,8 @@ impl Background {
             chunk_share,
             extent_share,
             read_share,
+            chunk_bytes: setup.options.chunk_bytes,
+            unmeasured: None,
         }
     }
 
@@ -73,21 +79,45 @@ impl Background {
         let debt = self.debts.iter().find(|(debtor, _)| *debtor == task);
         let rest = debt.and_then(|(_, debt)| self.budget.rest_left(debt, store.urgency(task), now));
         if rest.is_none() {
-            let share = match task {
-                Task::Export | Task::Import => self.chunk_share,
-                Task::Packing | Task::Erasure => self.extent_share,
-                Task::Replay | Task::Backlog => self.read_share,
-                Task::Checkpoint | Task::Merge | Task::Tidying => 1.0,
-            };
-            let cpu = self.chance.span(JOB_CPU.start..JOB_CPU.end.mul_f64(share).max(SMALLEST_JOB_CPU));
-            self.debts.retain(|(debtor, _)| *debtor != task);
-            self.debts.push((task, self.budget.charge(task, Cost { cpu, elapsed: cpu }, now)));
+            match task {
+                Task::Export | Task::Replay | Task::ShortReplay => self.unmeasured = Some(task),
+                Task::Import => self.charge(task, self.chunk_share, 1.0, now),
+                Task::Packing | Task::Erasure => self.charge(task, self.extent_share, 1.0, now),
+                Task::Backlog => self.charge(task, self.read_share, 1.0, now),
+                Task::Checkpoint | Task::Merge | Task::Tidying => self.charge(task, 1.0, 1.0, now),
+            }
         }
         rest
+    }
+
+    /// `share` is of such a job's size in production, and `done` how much of its own size it has reached.
+    fn charge(&mut self, task: Task, share: f64, done: f64, now: Instant) {
+        let cpu = self.chance.span(JOB_CPU.start..JOB_CPU.end.mul_f64(share).max(SMALLEST_JOB_CPU));
+        let cpu = cpu.mul_f64(done.min(1.0));
+        self.debts.retain(|(debtor, _)| *debtor != task);
+        self.debts.push((task, self.budget.charge(task, Cost { cpu, elapsed: cpu }, now)));
     }
 }
 
 impl Storage {
+    /// Charges an export or a read for what it has given. An empty chunk, or one message, costs less than a full one.
+    pub fn charge_for(&mut self, done: &[Done], moment: Moment) {
+        let Some(it) = self.background.as_mut() else { return };
+        let (Some(task), now) = (it.unmeasured.take(), Instant::ZERO + moment) else { return };
+        match done.last() {
+            Some(Done::Exported(_, chunk)) => {
+                let bytes = chunk.as_ref().map_or(0, |chunk| chunk.len());
+                it.charge(task, it.chunk_share, bytes as f64 / it.chunk_bytes as f64, now)
+            }
+            Some(Done::Read(_, Ok(messages))) => {
+                let bytes: usize = messages.iter().map(|message| message.body.len()).sum();
+                let share = bytes as f64 / Config::default().connection_bytes as f64;
+                it.charge(task, share.min(it.read_share), 1.0, now)
+            }
+            _ => it.charge(task, it.read_share, 1.0, now),
+        }
+    }
+
     /// For how long an event must be put off for the budget's sake, and as which task.
     pub fn rest_before(&mut self, event: &DiskEvent, now: Moment) -> Option<(Duration, Task)> {
         let background = self.background.as_mut()?;

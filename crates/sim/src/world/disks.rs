@@ -116,8 +116,8 @@ impl World {
                 Job::Checkpoint(_) | Job::Import(..) | Job::Repair(..) => storage.writes.push_back(job),
                 Job::Cold(id, job) => events.push(DiskEvent::Cold(id, job, ticket)),
                 _ if let Some(ticket) = ticket => {
-                    events.push(DiskEvent::TakeRead { is_small: ticket.is_small });
-                    storage.reads[usize::from(ticket.is_small)].push(ticket.place, (job, ticket));
+                    events.push(DiskEvent::TakeRead { is_small: ticket.is_small() });
+                    storage.reads[usize::from(ticket.is_small())].push(ticket.place, (job, ticket));
                 }
                 _ => events.push(DiskEvent::Read(job)),
             }
@@ -175,6 +175,7 @@ impl World {
         match result {
             Ok(()) => {
                 let node = self.node(id);
+                storage(node).charge_for(&done, now);
                 let delay = node.sync_delay * (node.drive.syncs() - syncs_before) as u32;
                 if work == Work::Sync {
                     storage(node).writer.record_duration(delay);

@@ -3,6 +3,7 @@
 use std::cell::Cell;
 use std::time::Duration;
 
+use runnel_model::config::Config;
 use runnel_model::ids::ConnectionId;
 use runnel_proto::wire::call::Kind;
 use runnel_proto::wire::{self, Answer, Call, Open, answer, event, request};
@@ -148,7 +149,7 @@ fn a_backlog_is_delivered_slice_by_slice() {
 
 #[test]
 fn only_a_read_of_a_few_messages_is_small() {
-    let is_small = |kind| queued(kind, 0).queued_reads.unwrap()[0].1.is_small;
+    let is_small = |kind| queued(kind, 0).queued_reads.unwrap()[0].1.is_small();
     let last =
         |count| Kind::Read(wire::Read { start: Some(wire::read::Start::Last(count)), ..Default::default() });
     let behind = |count| {
@@ -168,7 +169,7 @@ fn a_connection_s_long_pages_keep_no_short_follow_from_the_disk() {
         node.begin_call(READER, ("", "chat"), 0, Kind::Follow(wire::Follow { start, ..Default::default() }));
     }
     node.run(10);
-    let are_small = Vec::from_iter(node.queued_reads.unwrap().iter().map(|(_, ticket)| ticket.is_small));
+    let are_small = Vec::from_iter(node.queued_reads.unwrap().iter().map(|(_, ticket)| ticket.is_small()));
     assert_eq!(are_small, [false, false, false, false, true]);
 }
 
@@ -253,4 +254,42 @@ fn a_read_is_answered_although_older_messages_are_reclaimed_while_it_waits() {
             other => panic!("{other:?}"),
         }
     }
+}
+
+#[test]
+fn a_follow_that_asks_for_few_bytes_is_a_small_read() {
+    let is_small = |max_bytes| {
+        let node = queued(Kind::Follow(wire::Follow { max_bytes, ..Default::default() }), 0);
+        node.queued_reads.unwrap()[0].1.is_small()
+    };
+    assert_eq!([1, 2_000, 100_000].map(is_small), [true, true, false]);
+}
+
+#[test]
+fn pages_get_shorter_while_many_listings_wait_and_leave_out_no_unsaved_channel() {
+    let names = Vec::from_iter((0..300).map(|number| format!("{number:0250}")));
+    let mut node = Node::with(Config { checkpoint_age: Duration::from_secs(3_600), ..Config::default() });
+    node.connect(READER, 1);
+    names.iter().rev().for_each(|name| _ = node.call(READER, "", name, Kind::Send(wire::Send::default())));
+    let listers = (2..=40).map(|client| (ConnectionId(100 + u64::from(client)), client));
+    listers.clone().for_each(|(connection, client)| node.connect(connection, client));
+    node.queued_reads = Some(Vec::new());
+    for (connection, _) in listers {
+        node.begin_call(connection, ("", ""), 0, Kind::List(wire::List::default()));
+    }
+    node.run(2);
+    let waiting = node.queued_reads.take().unwrap();
+
+    let (mut listed, mut after) = (Vec::new(), Default::default());
+    loop {
+        let list = Kind::List(wire::List { after, ..Default::default() });
+        let answer::Kind::Listing(page) = node.call(READER, "", "", list) else { panic!("it is refused") };
+        assert!(page.channels.len() <= 16, "{} {}", page.channels.len(), waiting.len());
+        listed.extend(page.channels.into_iter().map(|it| String::from_utf8(it.name.into()).unwrap()));
+        after = page.next;
+        if after.is_empty() {
+            break;
+        }
+    }
+    assert_eq!((listed, waiting.len()), (names, 39));
 }

@@ -822,3 +822,32 @@ fn a_loan_that_a_dead_worker_never_took_keeps_its_place() {
 fn loans_that_the_application_never_took_keep_their_places_in_a_new_pool() {
     assert_untaken_loans_keep_their_places(|world, client| served_after_a_failover(world, client, 4));
 }
+
+#[test]
+fn pools_that_overlap_share_the_node_s_room_and_are_still_lent_every_channel() {
+    const CHANNELS: usize = 300;
+    let setup = |seed| {
+        let mut setup = Setup::plain(3, seed);
+        setup.config.all_pool_channels = 200;
+        setup
+    };
+    play_so_often(2, setup, |world, client| {
+        let stem = "abcdefghijklmnopqrst";
+        (0..CHANNELS).for_each(|number| send_to(world, client, &format!("{stem}{number}")));
+        let terms = |length: usize| Terms { prefix: stem[..length].into(), ..one_at_a_time() };
+        let workers = Vec::from_iter((0..stem.len()).map(|length| world.join_pool(client, terms(length))));
+        world.run_for(seconds(2));
+        let queued: u64 = world.status(A).unwrap().pools.iter().map(|it| it.queued_channels).sum();
+        assert!((1..=400).contains(&queued), "{queued}");
+
+        let mut lent = BTreeSet::from_iter(
+            workers[1..]
+                .iter()
+                .map(|&it| world.hold(world.worker(it).loans[0]).subject().channel.to_string()),
+        );
+        for number in 0..CHANNELS - lent.len() {
+            assert!(lent.insert(serve(world, workers[0], number)));
+        }
+        workers.into_iter().for_each(|worker| world.leave_pool(worker));
+    });
+}

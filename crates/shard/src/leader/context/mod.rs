@@ -8,6 +8,7 @@ pub(super) mod reads;
 pub(super) mod reply_to;
 pub(super) mod term;
 pub(super) mod timer_queue;
+pub(super) mod unsaved_page;
 
 use runnel_model::channel::Key;
 use runnel_model::ids::{ConnectionId, LogTime, ReplicaId};

@@ -7,17 +7,21 @@ use std::time::Duration;
 use bytes::Bytes;
 use runnel_model::config::{HEARTBEAT, STALL, TICK};
 use runnel_model::ids::{GroupId, LogTime, Map, TopicId};
-use runnel_model::storage::{Job, JobId, Records};
+use runnel_model::storage::{Job, JobId};
 use runnel_model::time::Instant;
 use runnel_proto::{Position, wire};
 
 use super::reply_to::{FollowId, ReplyTo};
+use super::unsaved_page::UnsavedPage;
 use crate::context::{Jobs, Local, ReadKind};
 use crate::state::HoldId;
 use crate::timer::Due;
 
 /// A page that may end early does so once it has been at the disk for this long.
 const EARLY_END: Duration = Duration::from_millis(500);
+/// What a shard's waiting listings may keep together, and what each may keep all the same.
+const ALL_LISTINGS_BYTES: usize = 1 << 20;
+const SHORTEST_LISTING_BYTES: usize = 4 << 10;
 
 /// What a job is reading for.
 pub enum Reading {
@@ -42,12 +46,16 @@ pub enum Reading {
         topic: TopicId,
         unread_by: Option<GroupId>,
         list: Box<wire::List>,
-        unsaved: Records,
+        unsaved: UnsavedPage,
         began: Began,
     },
 }
 
 impl Reading {
+    fn copied_bytes(&self) -> usize {
+        if let Reading::Names { unsaved, .. } = self { unsaved.bytes() } else { 0 }
+    }
+
     /// The call that waits for it. A hold makes none.
     pub fn reply_to(&self) -> Option<ReplyTo> {
         match *self {
@@ -87,16 +95,27 @@ struct Underway {
 #[derive(Default)]
 pub struct Reads {
     underway: Map<JobId, Underway>,
+    /// The size of the records that listings keep while they wait.
+    copied_bytes: usize,
     reviewed_at: Instant,
 }
 
 impl Reads {
     pub(in crate::leader) fn insert(&mut self, job: JobId, reading: Reading, is_small: bool, now: Instant) {
+        self.copied_bytes += reading.copied_bytes();
         self.underway.insert(job, Underway { reading, is_small, waiting_since: now, begun_at: None });
     }
 
     pub(in crate::leader) fn remove(&mut self, job: JobId) -> Option<Reading> {
-        self.underway.remove(&job).map(|read| read.reading)
+        self.underway
+            .remove(&job)
+            .map(|read| read.reading)
+            .inspect(|it| self.copied_bytes -= it.copied_bytes())
+    }
+
+    /// How many bytes of records one more listing may keep while it waits. Pages get shorter when many wait.
+    pub fn room_for_listing(&self) -> usize {
+        ALL_LISTINGS_BYTES.saturating_sub(self.copied_bytes).max(SHORTEST_LISTING_BYTES)
     }
 
     pub fn len(&self) -> usize {

@@ -18,6 +18,7 @@ pub(super) mod redaction;
 use bytes::Bytes;
 use runnel_model::channel::{Cursor, Record};
 use runnel_model::ids::{ConnectionId, LogTime};
+use runnel_model::read_queue::Length;
 use runnel_model::storage;
 use runnel_model::storage::{Job, JobId, Missing, Read};
 use runnel_proto::limits::{PAGE_BYTES, window_cost};
@@ -29,9 +30,6 @@ use super::context::reply_to::{FollowId, ReplyTo};
 use super::context::timer_queue::Timer;
 use crate::context::{ReadKind, Turn};
 use crate::state::{HoldId, SlotId, Subject};
-
-/// A read of at most this many messages is small, and a holder that lacks no more is nearly caught up.
-const SMALL_READ: u64 = 32;
 
 /// A smaller answer comes from memory however much else has.
 const SMALL_ANSWER_BYTES: u32 = 16 << 10;
@@ -114,7 +112,9 @@ pub fn fetch(wanted: Fetch, cx: &mut LeaderContext) -> Fetched {
         cx.local.clients.enqueue(connection, cx.shard, turn);
         return Fetched::AwaitsTurn;
     }
-    let kind = read_kind(reader, record.last - first < SMALL_READ);
+    // A message costs at least what an empty one does, so a small budget makes a small read.
+    let limit = limit.min(wanted.disk_budget.div_ceil(window_cost(&[], &[])).max(1));
+    let kind = read_kind(reader, record.last - first < Length::SMALL, u64::from(limit) <= Length::SMALL);
     if !cx.local.clients.claims_slot(connection, kind, cx.shard, turn) {
         return Fetched::AwaitsTurn;
     }
@@ -142,8 +142,9 @@ fn fetch_from_memory(wanted: &Fetch, cx: &mut LeaderContext) -> Option<Vec<wire:
     Some(messages)
 }
 
-fn read_kind(reader: Reader, is_near_end: bool) -> ReadKind {
+fn read_kind(reader: Reader, is_near_end: bool, is_short: bool) -> ReadKind {
     match (reader, is_near_end) {
+        (Reader::Follow { is_tailing: false, .. }, false) if is_short => ReadKind::ShortPage,
         (Reader::Follow { is_tailing: false, is_lease: false, .. }, true) => ReadKind::ShortPage,
         (Reader::Follow { is_tailing: false, .. }, false) => ReadKind::Page,
         (_, true) => ReadKind::Near,
@@ -187,7 +188,7 @@ pub fn answer_from_memory(
 
 /// Whether a caller's read that needs the disk must be refused instead. That is counted.
 pub fn sheds_read(reply_to: ReplyTo, read: &storage::Read, cx: &mut LeaderContext) -> bool {
-    let is_late = cx.local.read_pace.is_too_late(reply_to.deadline, is_small(read), cx.now);
+    let is_late = cx.local.read_pace.is_too_late(reply_to.deadline, length(read) == Length::Small, cx.now);
     cx.local.counters.late_reads += u64::from(is_late);
     is_late
 }
@@ -227,8 +228,8 @@ pub fn start_read(
     read: storage::Read,
     cx: &mut LeaderContext,
 ) -> JobId {
-    let is_small = kind != ReadKind::Backlog && is_small(&read);
-    let id = expect_read(connection, kind, reading, is_small, cx);
+    let length = if kind == ReadKind::Backlog { Length::Long } else { length(&read) };
+    let id = expect_read(connection, kind, reading, length, cx);
     cx.local.jobs.push(Job::Read(id, read));
     id
 }
@@ -238,13 +239,13 @@ pub fn expect_read(
     connection: ConnectionId,
     kind: ReadKind,
     reading: Reading,
-    is_small: bool,
+    length: Length,
     cx: &mut LeaderContext,
 ) -> JobId {
     let client = (cx.local.clients.all[&connection].subject, connection);
-    let id = cx.local.jobs.expect_read(cx.shard, client, kind, is_small);
+    let id = cx.local.jobs.expect_read(cx.shard, client, kind, length);
     cx.local.clients.read_started(connection, kind);
-    cx.reads.insert(id, reading, is_small, cx.now);
+    cx.reads.insert(id, reading, length == Length::Small, cx.now);
     cx.timers.arm(Timer::Reads);
     id
 }
@@ -253,8 +254,8 @@ fn total_cost(messages: &[wire::Message]) -> u32 {
     messages.iter().map(|it| window_cost(&it.body, &it.headers)).sum()
 }
 
-fn is_small(read: &storage::Read) -> bool {
-    (read.last + 1 - read.first.seq).min(read.limit.into()) <= SMALL_READ
+fn length(read: &storage::Read) -> Length {
+    Length::of((read.last + 1 - read.first.seq).min(read.limit.into()))
 }
 
 /// It has the code that the caller's own timeout would soon have given.

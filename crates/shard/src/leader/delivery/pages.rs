@@ -1,12 +1,12 @@
 //! `read` and `list`, which need the disk, and so take their turns in the connection's ready set.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 
 use bytes::Bytes;
 use prost::Message;
-use runnel_model::channel::Key;
 use runnel_model::early_dates::EarlyDates;
 use runnel_model::ids::{ConnectionId, GroupId, Map, TopicId};
+use runnel_model::read_queue::Length;
 use runnel_model::storage;
 use runnel_model::storage::{Job, Records};
 use runnel_proto::limits::PAGE_BYTES;
@@ -21,6 +21,7 @@ use crate::leader::context::LeaderContext;
 use crate::leader::context::query::{PageCall, PageKind, page_limit};
 use crate::leader::context::reads::{Began, ErasSeen, Reading};
 use crate::leader::context::reply_to::ReplyTo;
+use crate::leader::context::unsaved_page::UnsavedPage;
 use crate::state::SlotId;
 
 /// The most `read` and `list` calls that one session may have waiting in a shard.
@@ -176,16 +177,9 @@ fn begin_listing(
 ) {
     let wire::List { prefix, after, limit, .. } = list.clone();
     let listed = unread_by.filter(|&group| cx.state.summary.lists_unread(topic, group));
-    let mut unsaved = Records::default();
-    for (key, record) in cx.state.table.unsaved(listed.is_some()) {
-        if key.topic == topic
-            && key.name > &after[..]
-            && key.name.starts_with(&prefix)
-            && cx.state.summary.owns(key)
-        {
-            unsaved.push(key, &record);
-        }
-    }
+    let (space, so_far) = (cx.state.space, Records::default());
+    let job = storage::List { space, topic, prefix, after, limit, unread_by: listed, so_far };
+    let unsaved = UnsavedPage::copy(&job, cx.reads.room_for_listing(), cx);
     let id = expect_read(
         reply_to.connection,
         ReadKind::Page,
@@ -197,21 +191,10 @@ fn begin_listing(
             unsaved,
             began: listing_start(topic, cx),
         },
-        false,
+        Length::Long,
         cx,
     );
-    cx.local.jobs.push(Job::List(
-        id,
-        storage::List {
-            space: cx.state.space,
-            topic,
-            prefix,
-            after,
-            limit,
-            unread_by: listed,
-            so_far: Records::default(),
-        },
-    ));
+    cx.local.jobs.push(Job::List(id, job));
 }
 
 /// Answers a `list` with what the index has given for it.
@@ -219,12 +202,10 @@ pub fn answer_listing(reading: Reading, stored: &Records, holders: Holders, cx: 
     let Reading::Names { reply_to, topic, unread_by, list, unsaved, began } = reading else {
         unreachable!("only a listing gets records")
     };
-    let all: BTreeMap<&[u8], &[u8]> =
-        stored.iter().chain(unsaved.iter()).map(|(key, record)| (key.name, record)).collect();
-    let (mut listing, mut bytes, limit) = (Listing::default(), 0, list.limit as usize);
-    // The first `limit` of them can't pass the end of what the index gave, unless that was all.
-    for (count, (&name, &record)) in (1..=limit).zip(&all) {
-        let (key, table) = (Key { topic, name }, &cx.state.table);
+    let (page, has_more) = unsaved.merge(stored, list.limit as usize);
+    let (mut listing, mut bytes) = (Listing::default(), 0);
+    for (count, &(key, record)) in (1..).zip(&page) {
+        let table = &cx.state.table;
         let slot = table.peek(key);
         let copy = &*slot.map_or(record.into(), |slot| table.encoded(slot));
         let mut record = cx.state.summary.record(topic, copy);
@@ -249,8 +230,8 @@ pub fn answer_listing(reading: Reading, stored: &Records, holders: Holders, cx: 
             record.and_then(|record| describe_channel(reply_to.connection, key, &record, slot, holders, cx));
         bytes += channel.as_ref().map_or(0, Message::encoded_len);
         listing.channels.extend(channel);
-        if count == limit || bytes >= PAGE_BYTES {
-            listing.next = Bytes::copy_from_slice(name);
+        if has_more && count == page.len() || bytes >= PAGE_BYTES {
+            listing.next = Bytes::copy_from_slice(key.name);
             break;
         }
     }

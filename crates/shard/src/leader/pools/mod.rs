@@ -300,7 +300,25 @@ impl Pools {
             pool.members.join(id, room, keeps_alive, cx.local.random() as u32);
             cx.timers.arm(Timer::Pools);
         }
+        if is_new {
+            self.share_room(cx);
+        }
         Ok(())
+    }
+
+    /// Shares the node's room for waiting channels among the shards that it leads, then among the subjects whose pools have
+    /// a backlog, and then among those pools. That also bounds the pages that sweeps have on their way.
+    fn share_room(&mut self, cx: &mut LeaderContext) {
+        let mut backlogs: Map<SubjectId, usize> = Map::default();
+        for pool in self.all.iter().filter(|pool| pool.waiting.has_backlog() || pool.sweep.is_some()) {
+            *backlogs.entry(pool.founder).or_default() += 1;
+        }
+        let (config, time) = (&cx.view.config, cx.state.summary.time);
+        let of_subject = config.all_pool_channels / cx.view.leaders.max(1) / backlogs.len().max(1);
+        for pool in &mut self.all {
+            let share = of_subject / backlogs.get(&pool.founder).unwrap_or(&1);
+            pool.waiting.set_limit(share.min(config.pool_channels), time);
+        }
     }
 
     /// A member declines an offer, or leaves.
@@ -413,7 +431,7 @@ impl Pools {
     pub fn lend(&mut self, holders: Holders, cx: &mut LeaderContext) {
         for at in 0..self.all.len() {
             self.end_sorting(at);
-            self.continue_sweep(at, holders, cx);
+            self.continue_sweep(at, cx);
             let now = both_clocks(cx);
             let Pools { all, offers, .. } = self;
             let pool = &mut all[at];
@@ -456,6 +474,7 @@ impl Pools {
     pub fn tick(&mut self, holders: Holders, cx: &mut LeaderContext) {
         self.take_reloaded(holders, cx);
         self.drop_idle();
+        self.share_room(cx);
         let (both, now) = (both_clocks(cx), cx.now);
         for pool in &mut self.all {
             while let Some(offer) = pool.offers.pop_front_if(|offer| now >= offer.at + OFFER_TIMEOUT) {
@@ -479,7 +498,7 @@ impl Pools {
         }
     }
 
-    fn continue_sweep(&mut self, at: usize, holders: Holders, cx: &mut LeaderContext) {
+    fn continue_sweep(&mut self, at: usize, cx: &mut LeaderContext) {
         let Pool { sweep, waiting, members, .. } = &self.all[at];
         let has_nothing_to_find = sweep.is_none() && waiting.sweep_at.is_none();
         if has_nothing_to_find || members.is_empty() || !self.reloading.is_empty() {
@@ -492,14 +511,13 @@ impl Pools {
         };
         let Scope { topic, group, ref prefix } = pool.scope;
         if pool.sweep.is_none() && pool.waiting.sweep_at.take_if(|at| *at <= time).is_some() {
-            let (mut sweep, unsaved) = Sweep::begin(topic, prefix.clone(), Some(group), cx.state);
+            let mut sweep = Sweep::begin(topic, prefix.clone(), Some(group), cx.state);
             if let Some(name) = pool.begins_after.take() {
                 sweep.skip_through(name);
                 pool.waiting.sweep_at = Some(time);
             }
             pool.sweep = Some(sweep);
             cx.local.counters.sweeps += 1;
-            self.swept(at, &unsaved, holders, cx);
         }
         if let Some(sweep) = &mut self.all[at].sweep {
             sweep.ask(room, cx);

@@ -10,6 +10,11 @@ use runnel_model::ids::{LogTime, Map, SessionId};
 use runnel_model::time::Instant;
 use runnel_proto::Token;
 
+/// The least limit. A sweep's page is a quarter of it.
+const LEAST_LIMIT: usize = 4;
+/// Fewer channels than this are no backlog, and do not lower other pools' limits.
+const BACKLOG: usize = 16;
+
 /// A channel that has unread messages and no holder.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Candidate {
@@ -121,7 +126,43 @@ pub struct Waiting {
 impl Waiting {
     pub fn new(limit: usize) -> Waiting {
         let (all, ready, later) = Default::default();
-        Waiting { all, ready, later, places: 0, limit: limit.max(4), sweep_at: Some(0), is_sorting: true }
+        Waiting {
+            all,
+            ready,
+            later,
+            places: 0,
+            limit: limit.max(LEAST_LIMIT),
+            sweep_at: Some(0),
+            is_sorting: true,
+        }
+    }
+
+    /// Whether it has use for a share of the node's room.
+    pub fn has_backlog(&self) -> bool {
+        self.all.len() >= BACKLOG || self.sweep_at.is_some()
+    }
+
+    /// Leaves the last channels to a sweep if there are far more than the new limit. A limit that only wavers drops none.
+    pub fn set_limit(&mut self, limit: usize, now: LogTime) {
+        self.limit = limit.max(LEAST_LIMIT);
+        let (most, capacity) = (4 * self.limit, self.all.capacity());
+        while self.ready.all.len() > most {
+            let name = self.ready.all.last_key_value().expect("it is too full").1.clone();
+            self.remove(&name);
+            self.leave_to_sweep(now);
+        }
+        while self.later.len() > most {
+            self.drop_latest();
+        }
+        if capacity > 4 * self.all.len().max(most) {
+            self.all.shrink_to(2 * self.all.len());
+        }
+    }
+
+    fn drop_latest(&mut self) {
+        let (due, name) = self.later.pop_last().expect("it is too full");
+        self.all.remove(&name);
+        self.leave_to_sweep(due);
     }
 
     /// Whether no channel waits, here or for a sweep.
@@ -178,9 +219,7 @@ impl Waiting {
             self.later.insert((due, name.clone()));
             self.all.insert(name, (candidate, Stage::Later { due, room }));
             if self.later.len() > self.limit {
-                let (due, name) = self.later.pop_last().expect("it is too full");
-                self.all.remove(&name);
-                self.leave_to_sweep(due);
+                self.drop_latest();
             }
         } else if self.ready.all.len() < room {
             self.places += 1;

@@ -441,13 +441,13 @@ impl Restamps {
 
 fn begin_restamp(topic: TopicId, cx: &LeaderContext) -> Option<Restamp> {
     let era = cx.state.summary.eras(topic)?.periods_changed_in;
-    let (sweep, unsaved) = Sweep::begin(topic, Bytes::new(), None, cx.state);
+    let sweep = Sweep::begin(topic, Bytes::new(), None, cx.state);
     Some(Restamp {
         topic,
         version: cx.state.summary.topics_version,
         era,
         sweep,
-        names: names_to_restamp(&unsaved, cx),
+        names: Vec::new(),
         put_off: Vec::new(),
         has_put_off: false,
         is_search_cold: false,

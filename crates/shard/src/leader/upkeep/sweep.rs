@@ -11,10 +11,13 @@ use runnel_model::storage::{Job, JobId, List, Records};
 
 use crate::context::Purpose;
 use crate::leader::context::LeaderContext;
+use crate::leader::context::unsaved_page::UnsavedPage;
 use crate::state::State;
 
 /// A page is gone through on the thread that delivers messages, so it is short.
 const MAX_PAGE: usize = 256;
+/// A page keeps so many bytes of unsaved records, for each record that it may have.
+const UNSAVED_BYTES: usize = 1_024;
 
 pub struct Sweep {
     topic: TopicId,
@@ -22,6 +25,8 @@ pub struct Sweep {
     unread_by: Option<GroupId>,
     /// The shard's newest life when the sweep began.
     last_life: u64,
+    /// Whether its pages also have the records that the index does not have yet.
+    has_unsaved: bool,
     after: Bytes,
     asked: Option<Asked>,
     is_over: bool,
@@ -36,27 +41,16 @@ struct Asked {
     wanted: usize,
     /// The checkpoint that the index had when the page was asked for.
     saved: u64,
+    unsaved: UnsavedPage,
 }
 
 impl Sweep {
-    /// Also gives the records with unread messages that the index does not have yet. For a sweep of all
-    /// channels, it gives all that the index does not have.
+    /// A sweep of the channels that a group has not read, or of all without a group. The pages have unsaved records too.
     ///
     /// A sweep for a group that the index does not list yet goes through all channels.
-    pub fn begin(
-        topic: TopicId,
-        prefix: Bytes,
-        unread_by: Option<GroupId>,
-        state: &State,
-    ) -> (Sweep, Records) {
+    pub fn begin(topic: TopicId, prefix: Bytes, unread_by: Option<GroupId>, state: &State) -> Sweep {
         let unread_by = unread_by.filter(|&group| state.summary.lists_unread(topic, group));
-        let mut unsaved = Records::default();
-        for (key, record) in state.table.unsaved(unread_by.is_some()) {
-            if key.topic == topic && key.name.starts_with(&prefix) && state.summary.owns(key) {
-                unsaved.push(key, &record);
-            }
-        }
-        (Sweep::new(topic, prefix, unread_by, state), unsaved)
+        Sweep { has_unsaved: true, ..Sweep::new(topic, prefix, unread_by, state) }
     }
 
     /// A sweep of a group's unread channels, for a caller that looks through the table by itself.
@@ -71,7 +65,8 @@ impl Sweep {
 
     fn new(topic: TopicId, prefix: Bytes, unread_by: Option<GroupId>, state: &State) -> Sweep {
         let last_life = state.summary.lives;
-        Sweep { topic, prefix, unread_by, last_life, after: Bytes::new(), asked: None, is_over: false }
+        let after = Bytes::new();
+        Sweep { topic, prefix, unread_by, last_life, has_unsaved: false, after, asked: None, is_over: false }
     }
 
     /// How far it has got.
@@ -79,7 +74,7 @@ impl Sweep {
         self.after.clone()
     }
 
-    /// Leaves out the index's names up to this one. Call it before the first page is asked for.
+    /// Leaves out the names up to this one. Call it before the first page is asked for.
     pub fn skip_through(&mut self, name: Bytes) {
         self.after = name;
     }
@@ -93,13 +88,16 @@ impl Sweep {
 
     fn list(&mut self, wanted: usize, limit: usize, cx: &mut LeaderContext) {
         let (job, limit) = (cx.local.jobs.expect(cx.shard, Purpose::Sweep), limit.min(MAX_PAGE));
-        self.asked = Some(Asked { job, limit, wanted, saved: cx.state.saved_index() });
         let Sweep { topic, unread_by, .. } = *self;
         let (space, prefix, after) = (cx.state.space, self.prefix.clone(), self.after.clone());
-        cx.local.jobs.push(Job::List(
-            job,
-            List { space, topic, prefix, after, limit: limit as u32, unread_by, so_far: Default::default() },
-        ));
+        let list =
+            List { space, topic, prefix, after, limit: limit as u32, unread_by, so_far: Default::default() };
+        let unsaved = match self.has_unsaved {
+            true => UnsavedPage::copy(&list, limit * UNSAVED_BYTES, cx),
+            false => UnsavedPage::default(),
+        };
+        self.asked = Some(Asked { job, limit, wanted, saved: cx.state.saved_index(), unsaved });
+        cx.local.jobs.push(Job::List(job, list));
     }
 
     /// Whether a page is left, and none is on its way.
@@ -115,13 +113,14 @@ impl Sweep {
     /// is the latest, unless the table has one.
     ///
     /// That is not sure once a checkpoint has let records leave the table. The sweep goes on all the same, because a
-    /// slow disk may never give a page between two checkpoints. An outdated record is one that was unsaved when the
-    /// sweep began or has changed since, so the caller has had its news.
+    /// slow disk may never give a page between two checkpoints. An outdated record is one that has changed since the
+    /// sweep began, or that a caller which looks through the table has seen there, so the caller has had its news.
     pub fn take(&mut self, page: &Records, cx: &mut LeaderContext) -> (Records, bool) {
-        let Asked { limit, wanted, saved, .. } = self.asked.take().expect("a page is awaited");
+        let Asked { limit, wanted, saved, unsaved, .. } = self.asked.take().expect("a page is awaited");
         let (mut records, mut last) = (Records::default(), None);
-        self.is_over = page.len() < limit;
-        for (key, record) in page.iter() {
+        let (page, has_more) = unsaved.merge(page, limit);
+        self.is_over = !has_more;
+        for (key, record) in page {
             if records.len() == wanted {
                 self.is_over = false;
                 break;
