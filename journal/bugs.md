@@ -876,3 +876,11 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [3421](3421-a-gap-destroys-nothing.md) A gap that no monotonic clock has measured destroys nothing.
 - [4500](4500-the-proxy-waited-for-the-end.md) A test's proxy waited for a connection to end.
 - [4501](4501-a-reckoning-lowered-the-latest-bound.md) A reckoning lowered the latest bound on the time.
+- [4502](4502-a-page-copied-all-unsaved-records.md) Each page of a listing copied all unsaved records.
+- [4503](4503-overlapping-pools-copied-a-backlog.md) Overlapping pools each copied the backlog.
+- [4504](4504-short-reads-waited-behind-replays.md) Short reads waited behind long replays.
+- [4505](4505-a-voter-far-behind-passed-for-ready.md) A voter that was far behind passed for ready.
+- [4506](4506-status-was-healthy-beside-lost-messages.md) Status was healthy beside lost messages.
+- [4507](4507-a-failed-transfer-demanded-unpacked-room.md) A failed transfer demanded room for unpacked messages, for good.
+- [4508](4508-a-quiet-log-outgrew-its-work.md) A quiet log grew faster than its work said.
+- [4509](4509-four-seeds-failed-for-the-judge-or-the-simulator.md) Four seeds failed for the judge or the simulator.

@@ -21,7 +21,7 @@ pub enum Cause {
     Waiting,
     /// A node confirms no writes, because too few of its disk witnesses record them.
     Witnesses,
-    /// A node's replica is damaged, and neither votes nor leads until it has been repaired.
+    /// A node lacks an intact copy of some messages, or has a replica that neither votes nor leads until it has been repaired.
     Damage,
     /// A node's disk is nearly full, or has no room for a replica to catch up.
     DiskFull,
@@ -171,6 +171,7 @@ impl<'a> Nodes<'a> {
                 Some(status) if status.shows("replicas_without_room") => Some(Cause::DiskFull),
                 Some(status) if are_subjects_refused && status.shows("disk_short") => Some(Cause::DiskFull),
                 Some(status) if status.state() == State::CatchingUp => Some(Cause::CatchingUp),
+                Some(status) if has_lost_data(status) => Some(Cause::Damage),
                 Some(status) if status.shows("losing_packets") => Some(Cause::PacketLoss),
                 Some(status) if status.shows("disk_slower_than_peers") => Some(Cause::SlowDisk),
                 Some(status) => status.shows("reads_behind").then_some(Cause::ReadsBehind),
@@ -337,6 +338,10 @@ impl<'a> Nodes<'a> {
 /// A disk that hangs no longer reports its room, so what its node says of that may be out of date.
 fn has_hung_disk(status: &NodeStatus) -> bool {
     status.shows("disk_stalled") && !status.shows("writes_waiting_for_room")
+}
+
+fn has_lost_data(status: &NodeStatus) -> bool {
+    status.shows("missing_messages") || status.shows("unrepairable_replicas")
 }
 
 fn has_full_disk(status: &NodeStatus) -> bool {

@@ -157,6 +157,17 @@ fn a_node_whose_reads_are_behind_is_named_although_its_shards_serve() {
     assert_eq!(diagnosis.problems[0].causes, [(Cause::ReadsBehind, [2].into())].into());
 }
 
+#[test]
+fn a_node_that_has_lost_data_is_named_although_its_shards_serve() {
+    for counter in ["missing_messages", "unrepairable_replicas"] {
+        let (cluster, mut statuses) = (cluster(), statuses());
+        statuses[1].counters.insert(counter.into(), 1);
+        let diagnosis = Diagnosis::new(&cluster, &statuses);
+        assert!(!diagnosis.is_healthy());
+        assert_eq!(diagnosis.problems[0].causes, [(Cause::Damage, [2].into())].into());
+    }
+}
+
 /// These round trips are too short to make a witness late, so only the links between the voters can explain the stall.
 #[test]
 fn a_stall_is_blamed_on_slow_links_between_voters_that_are_no_fault_while_they_serve() {

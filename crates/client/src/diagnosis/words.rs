@@ -86,7 +86,7 @@ fn reason(cause: Cause, ids: &BTreeSet<u32>) -> String {
     let (of_one, of_many) = match cause {
         Cause::Waiting => ("has started but is still waiting", "have started but are still waiting"),
         Cause::Witnesses => ("lacks disk witnesses", "lack disk witnesses"),
-        Cause::Damage => ("is repairing damage", "are repairing damage"),
+        Cause::Damage => ("has damaged data", "have damaged data"),
         Cause::DiskFull => ("is short of disk space", "are short of disk space"),
         Cause::SlowDisk => ("has a disk that is slow or hangs", "have disks that are slow or hang"),
         Cause::Clock => ("has no clock to believe", "have no clock to believe"),

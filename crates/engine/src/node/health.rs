@@ -75,16 +75,24 @@ impl Node {
         self.tally.unsynced_since().is_some_and(|since| self.now >= since + STALL)
     }
 
+    /// How many of its voters are seconds behind their leaders.
+    pub(super) fn lagging_voters(&self) -> usize {
+        let lags = |it: &&Shard| it.is_rebuilt() && it.route().leader != 0 && it.is_returning(self.now);
+        self.workers.shards().filter(lags).count()
+    }
+
     /// Whether a load balancer should send this node clients, and a rolling restart may go on to the next node.
     ///
-    /// A replica of its own that is catching up makes it unready. One that is moving to it does not, and neither does
-    /// one whose shard has no leader to catch up from. Those depend on other nodes, and could be on every node at once.
+    /// A replica of its own that is catching up makes it unready, for as long as that votes. One that is moving to it does not,
+    /// and neither does one whose shard has no leader to catch up from. Those depend on other nodes, and could be on every node at once.
     pub(super) fn is_ready(&self) -> bool {
         let has_a_vote = self.workers.shards().any(Shard::is_rebuilt);
         let is_catching_up = |replica: &Shard| {
             let is_moving = self.view.cluster.shard(replica.shard).is_some_and(|shard| {
                 shard.joining.contains(&self.view.node.0)
-                    || shard.leaving.contains(&self.view.node.0) && replica.was_rebuilt()
+                    || shard.leaving.contains(&self.view.node.0)
+                        && replica.was_rebuilt()
+                        && !replica.is_rebuilt()
             });
             let is_stuck = has_a_vote && replica.route().leader == 0;
             let is_unbuilt = !replica.is_rebuilt() || replica.waited_for_room(self.now).is_some();

@@ -391,6 +391,9 @@ impl Node {
                 node_status::State::Serving,
                 "the disk is nearly full, so a shard that cannot do without it refuses sends".into(),
             ),
+            0 if let lagging @ 1.. = self.lagging_voters() => {
+                (node_status::State::CatchingUp, format!("{lagging} replicas are seconds behind their leaders"))
+            }
             0 if let Some(Shard { shard, .. }) = damaged => (
                 node_status::State::Serving,
                 format!("its copy of shard {shard} is damaged and is the only one, so calls that need what is damaged are refused"),
@@ -466,6 +469,7 @@ impl Node {
             ("excused_witnesses", self.excused_witnesses() as u64),
             ("dispensable_witnesses", self.witnessing.dispensable().len() as u64),
             ("repairing_replicas", sum(|replica| replica.is_repairing().into())),
+            ("unrepairable_replicas", sum(|replica| replica.is_damaged_beyond_repair().into())),
             ("missing_messages", self.workers.shards().map(Shard::missing_messages).sum()),
             ("replicas_without_room", without_room as u64),
             ("quota_refusals", self.ledger().lock().refusals),

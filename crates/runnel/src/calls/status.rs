@@ -73,7 +73,8 @@ pub async fn status(every_shard: bool, connection: &Connection) -> Result<()> {
             "erase_within": cluster.as_ref().map(|cluster| json::millis(cluster.erasure_limit())),
             "healthy": diagnosis.is_some_and(Diagnosis::is_healthy),
             "problems": problems().map(problem_json).collect::<Value>(),
-            "at_rest": cluster.as_ref().is_some_and(|cluster| cluster.is_at_rest()),
+            "at_rest": cluster.as_ref().is_some_and(|cluster| cluster.is_at_rest())
+                && !problems().any(|problem| problem.causes.contains_key(&Cause::CatchingUp)),
             "nodes": nodes.iter().map(Node::json).collect::<Value>(),
             "shards": all_shards().zip(healths()).map(shard_json).collect::<Value>(),
             "moves": moves.collect::<Value>(),

@@ -330,7 +330,12 @@ impl Shard {
         self.followers.without_replica.remove(&from);
         match report.lead {
             Some(lead) if report.term >= term && replica.node() == from => {
-                self.apply_lag.observe(&report, self.state.summary.index, cx.now);
+                // Entries that are not committed yet are no backlog of this replica's.
+                let applied = self.state.summary.index;
+                let reached =
+                    if applied < self.consensus.committed() { applied } else { self.consensus.last_index() };
+                self.apply_lag.check_distance(&report, reached, self.followers.majority_at(), cx.now);
+                self.apply_lag.observe(&report, applied, cx.now);
                 let in_copy = if report.is_whole() { lead.commit } else { 0 };
                 self.see_copy(replica, in_copy);
                 self.expect_log_only_after(Some(in_copy), cx.read());

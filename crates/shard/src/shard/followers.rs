@@ -117,6 +117,11 @@ pub struct Followers {
 }
 
 impl Followers {
+    /// When this replica last led with a majority behind it.
+    pub(super) fn majority_at(&self) -> Instant {
+        self.majority_at
+    }
+
     /// Says whether the term is a new one.
     pub fn begin(&mut self, term: u64, now: Instant) -> bool {
         let is_new = self.term != term;

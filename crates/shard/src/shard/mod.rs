@@ -504,7 +504,7 @@ impl Shard {
         self.apply_lag.set_returned_at(Some(now));
     }
 
-    /// Whether the replica has yet to catch up on those entries.
+    /// Whether the replica has yet to catch up on those entries, or has fallen seconds behind for another reason.
     pub fn is_returning(&self, now: Instant) -> bool {
         self.apply_lag.is_returning(self.election_timer.has_leader(), now)
     }

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use runnel_client::NodeState;
 use runnel_client::protocol::Operation;
 use runnel_model::budget::Task;
 use runnel_sim::{ClientId, Setup, Subject, World};
@@ -130,4 +131,66 @@ fn a_shard_is_not_handed_to_a_new_voter_that_has_stored_its_promotion_and_not_ap
             assert!(world.voters(B).contains(&D.0), "the move has not got far enough to tell");
         },
     );
+}
+
+#[test]
+fn a_node_that_is_far_behind_after_a_cut_is_catching_up_and_not_ready() {
+    let setup = |seed| {
+        let mut setup = Setup { options: Options::default(), ..Setup::plain(3, seed) };
+        setup.config.move_bytes_per_second = 100_000;
+        setup
+    };
+    // A leads when it is cut off.
+    for node in [A, C] {
+        play_so_often(1, setup, |world, client| {
+            let load_for = |world: &mut World, span| {
+                let end = world.now() + span;
+                load_until(world, client, |world| world.now() >= end);
+            };
+            world.isolate(node);
+            load_for(world, ABSENCE);
+            world.rejoin(node);
+            load_for(world, seconds(2));
+            let status = world.status(node).unwrap();
+            assert_eq!((status.state(), status.is_ready), (NodeState::CatchingUp, false));
+            let applied =
+                |world: &World, node| world.status(node).unwrap().replicas[SHARD.0 as usize].applied_index;
+            let mut of_b = vec![applied(world, B)];
+            while !world.status(node).unwrap().is_ready {
+                assert!(of_b.len() < 40, "it does not get ready");
+                load_for(world, seconds(1) / 2);
+                of_b.push(applied(world, B));
+            }
+            let four_seconds_ago = of_b[of_b.len().saturating_sub(9)];
+            assert!(applied(world, node) >= four_seconds_ago, "it is ready while it is far behind");
+            // The shard goes back to A, and no handover makes a node unready.
+            let end = world.now() + ABSENCE;
+            load_until(world, client, |world| {
+                assert!([A, B, C].iter().all(|&node| world.status(node).unwrap().is_ready));
+                world.now() >= end
+            });
+        });
+    }
+}
+
+#[test]
+fn a_voter_that_returns_while_it_is_being_replaced_is_not_ready_while_it_is_behind() {
+    let setup = |seed| Setup { options: Options::default(), ..Setup::plain(4, seed) };
+    play_so_often(1, setup, |world, client| {
+        let nodes = Vec::from_iter(world.cluster().shard(SHARD).unwrap().node_ids());
+        let (late, spare) = (nodes[2], [A, B, C, D].into_iter().find(|it| !nodes.contains(it)).unwrap());
+        world.set_least_heal_after();
+        world.kill(late);
+        let is_leaving = |world: &World| world.cluster().shard(SHARD).unwrap().leaving.contains(&late.0);
+        load_until(world, client, is_leaving);
+        // Its successor stores nothing, so the move lasts.
+        world.hang_disk(spare);
+        world.start(late);
+        world.run_until("it is ready", seconds(20), |world| world.status(late).is_some_and(|it| it.is_ready));
+        let applied = |node| {
+            let replicas = world.status(node).unwrap().replicas;
+            replicas.iter().find(|it| it.shard == SHARD.0).unwrap().applied_index
+        };
+        assert!(is_leaving(world) && applied(late) + 20 >= applied(nodes[0]));
+    });
 }
