@@ -884,3 +884,6 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [4507](4507-a-failed-transfer-demanded-unpacked-room.md) A failed transfer demanded room for unpacked messages, for good.
 - [4508](4508-a-quiet-log-outgrew-its-work.md) A quiet log grew faster than its work said.
 - [4509](4509-four-seeds-failed-for-the-judge-or-the-simulator.md) Four seeds failed for the judge or the simulator.
+- [4510](4510-a-backup-revived-expired-channels.md) A quiet shard's backup revived channels that had expired.
+- [4511](4511-an-upload-in-a-failover-lost-its-holds.md) An upload during a failover lost its client's holds.
+- [4512](4512-a-backlog-kept-a-shard-from-opening.md) A backlog kept a client from opening a shard.

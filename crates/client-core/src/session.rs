@@ -32,6 +32,8 @@ pub(crate) struct Search {
     pub doubt: bool,
     /// Refusals since the last news of a leader.
     pub refusals: u32,
+    /// `Open`s that have not been answered in time since then.
+    pub silences: u32,
     /// Which of the shard's nodes is next, when they are tried in turn.
     pub turn: usize,
     /// When the pause after a refusal ends, or the wait for an `Opened`.
@@ -49,6 +51,8 @@ pub(crate) struct Session {
     pub deferred: BTreeSet<HoldId>,
     /// The hold that was last reattached in the background. The next leader's invitations go on behind it.
     last_invited: Option<HoldId>,
+    /// The leader awaits a report of the deferred holds, which goes behind the calls up to this one.
+    report_behind: Option<CallNumber>,
     /// The holds whose credit is due.
     pub credits: VecDeque<Token>,
     /// The standing follows that the leader is to be told to drop.
@@ -165,6 +169,21 @@ impl Session {
         Some(next)
     }
 
+    /// Has the number of deferred holds reported. The leader takes the others for gone soon afterwards, so their reattaches go first.
+    pub fn report_deferred(&mut self) {
+        self.report_behind = Some(CallNumber(self.last_number));
+    }
+
+    /// That number, once its turn has come.
+    pub fn take_report(&mut self) -> Option<u32> {
+        let behind = self.report_behind?;
+        if self.calls.starting_at(self.unsent).next().is_some_and(|call| call.wire.number <= behind.0) {
+            return None;
+        }
+        self.report_behind = None;
+        Some(self.deferred.len() as u32)
+    }
+
     /// The same session in a shard that has been split from this one, so far without calls or holds.
     pub fn fork(&self) -> Session {
         // Every field is named, so that a new one cannot be forgotten here.
@@ -189,6 +208,7 @@ impl Session {
             attempt: _,
             deferred: _,
             last_invited: _,
+            report_behind: _,
             credits: _,
             called_off: _,
             abandoned: _,
@@ -204,6 +224,7 @@ impl Session {
     pub fn close(&mut self) {
         self.state = State::Closed;
         self.deferred.clear();
+        self.report_behind = None;
         self.credits.clear();
         self.called_off.clear();
         self.abandoned.clear();

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use runnel_proto::wire::{self, Empty, answer, call::Kind, request};
+use runnel_proto::wire::{self, Empty, answer, call::Kind};
 use runnel_proto::{Code, Error, ShardId, Token};
 use slab::Slab;
 
@@ -18,6 +18,7 @@ use crate::message::{ANY_GENERATION, Held, HoldEvent, Message};
 use crate::operation::HoldOperation;
 use crate::outcome::{Failure, Outcome, Reply};
 use crate::pool::loan_millis;
+use crate::session::State;
 use crate::time::Instant;
 use crate::tokens::Tokens;
 
@@ -257,9 +258,9 @@ impl Machine {
             let Some(id) = self.session(shard).next_deferred() else { break };
             self.restart(now, id);
         }
-        let report = wire::Deferred { shard: shard.0, holds: self.session(shard).deferred.len() as u32 };
-        if let Some(connection) = self.connections.get_mut(from).filter(|_| invite.wants_report) {
-            connection.send(request::Kind::Deferred(report), &mut self.agenda);
+        if invite.wants_report && self.session(shard).state() == State::Open(from) {
+            self.session(shard).report_deferred();
+            self.enlist(shard, Haste::Now);
         }
     }
 

@@ -21,8 +21,10 @@ use crate::time::Instant;
 /// The pause after a node refuses to open a shard. It doubles with each refusal, up to the longest.
 const FIRST_PAUSE: Duration = Duration::from_millis(10);
 const LONGEST_PAUSE: Duration = Duration::from_millis(250);
-/// A node that answers pings but not an `Open` is given up after this long.
+/// A node that answers pings but not an `Open` is given up after this long. The answer may be queued behind a backlog on a
+/// narrow link, so the patience doubles each time, up to so often.
 const OPEN_PATIENCE: Duration = Duration::from_secs(3);
+const MAX_DOUBLINGS: u32 = 4;
 
 pub(super) const REMOVED: &str = "it has been removed from the cluster";
 
@@ -93,7 +95,7 @@ impl Machine {
         }
         self.leaders.insert(shard, Leader { term: route.term, node });
         if let Some(session) = self.sessions.get_mut(&shard) {
-            session.search.refusals = 0;
+            (session.search.refusals, session.search.silences) = (0, 0);
             if let Some(cluster) = &self.cluster {
                 self.connections.connect_to_leader(node, cluster, &mut self.agenda);
             }
@@ -153,6 +155,7 @@ impl Machine {
     pub(super) fn seek_again(&mut self, now: Instant, shard: ShardId) {
         let session = self.session(shard);
         session.search.doubt |= session.is_opening();
+        session.search.silences += u32::from(session.is_opening());
         self.seek(now, shard);
     }
 
@@ -179,7 +182,8 @@ impl Machine {
             let open = self.session(shard).start_opening(shard, id);
             let connection = self.connections.get_mut(id).expect("it has just been named");
             connection.send(request::Kind::Open(open), &mut self.agenda);
-            self.set_seek_timer(shard, Some(now + OPEN_PATIENCE));
+            let doublings = self.session(shard).search.silences.min(MAX_DOUBLINGS);
+            self.set_seek_timer(shard, Some(now + OPEN_PATIENCE * (1 << doublings)));
         }
     }
 
@@ -212,7 +216,7 @@ impl Machine {
         }
         self.set_seek_timer(shard, None);
         let session = self.session(shard);
-        (session.search.doubt, session.search.refusals) = (false, 0);
+        (session.search.doubt, session.search.refusals, session.search.silences) = (false, 0, 0);
         let forgotten = session.open(now, id, &opened);
         let holds = session.holds.all();
         if forgotten {

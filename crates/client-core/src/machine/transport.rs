@@ -162,6 +162,10 @@ impl Machine {
                 outlet.put(request::Kind::Credit(credit));
                 return true;
             }
+            if let Some(holds) = session.take_report() {
+                outlet.put(request::Kind::Deferred(wire::Deferred { shard: shard.0, holds }));
+                return true;
+            }
             while let Some(token) = session.credits.pop_front() {
                 let hold =
                     session.holds.find(token, &self.holds).map(|hold| &mut self.holds[hold.0 as usize]);

@@ -291,7 +291,7 @@ fn idle_holds_wait_to_be_invited_and_calls_do_not_wait_for_them() {
     stage.tell(2, invite(&[8, 8, 5, 77], 0));
     assert_eq!(tokens(&mut stage), [8]);
     stage.tell(2, invite(&[], 1));
-    assert_eq!(stage.requests(), ["node 2: 2 deferred", "node 2: #9 reattach round 0 after 0"]);
+    assert_eq!(stage.requests(), ["node 2: #9 reattach round 0 after 0", "node 2: 2 deferred"]);
     stage.tell(2, invite(&[], 16));
     assert_eq!(tokens(&mut stage), [7, 9]);
 }
@@ -306,5 +306,5 @@ fn a_deferred_hold_that_has_been_let_go_of_is_not_reattached() {
         2,
         event::Kind::Invite(wire::Invite { shard: 1, tokens: vec![5], others: 1, wants_report: true }),
     );
-    assert_eq!(stage.requests(), ["node 2: open", "node 2: 0 deferred", "node 2: #2 detach 5 from chat"]);
+    assert_eq!(stage.requests(), ["node 2: open", "node 2: #2 detach 5 from chat", "node 2: 0 deferred"]);
 }

@@ -129,6 +129,17 @@ fn an_open_that_is_never_answered_is_taken_elsewhere() {
 }
 
 #[test]
+fn an_open_whose_answer_takes_longer_than_the_first_patience_succeeds_at_a_later_attempt() {
+    let mut stage = Stage::new(config());
+    stage.send("a");
+    stage.wait(3_000);
+    assert_eq!(stage.requests(), ["node 1: open", "node 1: open"]);
+    stage.wait(5_000);
+    stage.opened(1, 1, SESSION);
+    assert_eq!(stage.requests(), ["node 1: #1 send a"]);
+}
+
+#[test]
 fn an_offered_description_is_asked_of_one_node_and_of_another_if_that_fails() {
     let (mut stage, _) = Stage::holding(config());
     stage.tell(1, event::Kind::Newest(1));

@@ -3,16 +3,18 @@
 //! `runnel backup` has a connection to every node, and takes them through these steps:
 //!
 //! 1. **Prepare.** The node takes a checkpoint, and then defers the next. So that one can begin at once, and is small.
+//!    Each leader logs the time, since a quiet shard's state may still have what has long expired.
 //! 2. **Pause.** Its leaders stop applying entries, and it begins a checkpoint, which the store keeps for the backup.
 //! 3. **Resume,** once every shard has paused. Each leader goes on as soon as the checkpoint has collected it, and proposes an entry.
 //! 4. The command waits until the checkpoint is durable and that entry is applied in the same term. That proves that no newer
 //!    leader existed at the resume.
 //!
 //! A call is answered or delivered only when its leader applies it. So whatever the cut lacks took effect after the last
-//! pause, and whatever it has was asked for before then. No clock takes part, and nothing is logged.
+//! pause, and whatever it has was asked for before then. No clock takes part.
 //!
 //! A pause ends by itself after its limit, and the whole backup ends with its connection.
 
+use std::collections::btree_map::{BTreeMap, Entry};
 use std::time::Duration;
 
 use runnel_model::ids::ConnectionId;
@@ -37,6 +39,8 @@ pub struct Backup {
     deadline: Option<Instant>,
     /// How many checkpoints the node has stored once that of this phase is durable.
     checkpoints: u64,
+    /// For each shard and term in which the node has led while it prepared, the entry with the time.
+    time_entries: BTreeMap<(u32, u64), u64>,
     shards: Vec<PausedShard>,
 }
 
@@ -61,6 +65,7 @@ impl Node {
             (backup_step::Kind::Prepare, _) if self.backup.is_none() && self.view.health.serving => {
                 self.prepare_backup(step.id, connection)
             }
+            (backup_step::Kind::Prepare, Some(Phase::Preparing)) => self.log_the_time(),
             (backup_step::Kind::Pause, Some(Phase::Preparing)) if self.checkpoints.is_idle() => {
                 self.pause_leaders(Duration::from_millis(step.pause_limit.into()).min(MAX_PAUSE))
             }
@@ -86,8 +91,20 @@ impl Node {
             phase: Phase::Preparing,
             deadline: Some(self.now + MAX_DEFERRAL),
             checkpoints: self.counters().checkpoints + if self.checkpoints.is_idle() { 1 } else { 2 },
+            time_entries: BTreeMap::new(),
             shards: Vec::new(),
         });
+        self.log_the_time();
+    }
+
+    fn log_the_time(&mut self) {
+        let Some(mut backup) = self.backup.take() else { return };
+        for cut in Vec::from_iter(self.cuts()) {
+            if let Entry::Vacant(entry) = backup.time_entries.entry((cut.shard, cut.term)) {
+                self.with_shard(ShardId(cut.shard), |replica, cx| _ = entry.insert(replica.log_the_time(cx)));
+            }
+        }
+        self.backup = Some(backup);
     }
 
     fn pause_leaders(&mut self, limit: Duration) {
@@ -123,8 +140,10 @@ impl Node {
             let ends = replica.map(|replica| replica.state.summary.term_ends()).unwrap_or_default();
             Cut { is_proven: ends.iter().any(|end| end.term == cut.term && end.index >= proof_index), ..cut }
         });
+        let has_time =
+            |cut: &Cut| backup.time_entries.get(&(cut.shard, cut.term)).is_some_and(|&it| cut.index >= it);
         match backup.phase {
-            Phase::Preparing if is_saved => (Stage::Prepared, self.cuts().collect()),
+            Phase::Preparing if is_saved => (Stage::Prepared, self.cuts().filter(has_time).collect()),
             Phase::Preparing => (Stage::Preparing, Vec::new()),
             Phase::Paused => (Stage::Paused, backup.shards.iter().map(|paused| paused.cut).collect()),
             Phase::Resumed if is_saved => (Stage::Saved, judged.collect()),

@@ -43,6 +43,11 @@ impl Shard {
     /// Has a further entry proposed, and gives its index.
     pub fn resume_applying(&mut self, cx: &mut Context) -> u64 {
         self.apply_pause.awaits_resume = false;
+        self.log_the_time(cx)
+    }
+
+    /// Has an entry proposed, if need be with only the time, and gives its index.
+    pub fn log_the_time(&mut self, cx: &mut Context) -> u64 {
         if let Some(leader) = &mut self.leader {
             leader.hurry(cx.now);
         }

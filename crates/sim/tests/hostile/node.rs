@@ -33,6 +33,8 @@ pub struct Node {
     pub late_listings: Option<Vec<Done>>,
     /// The same for messages.
     pub late_reads: Option<Vec<Done>>,
+    /// While this is set, no checkpoint becomes durable. One that has begun meanwhile never does.
+    pub loses_checkpoints: bool,
     /// While this is set, clients' reads wait in it, and have not been run.
     pub queued_reads: Option<Vec<(Job, Ticket)>>,
     /// What the last checkpoint told the store.
@@ -139,6 +141,7 @@ impl Node {
             broker,
             newest_token: 0,
             late_listings: None,
+            loses_checkpoints: false,
             late_reads: None,
             queued_reads: None,
             room_wanted: RoomWanted::No,
@@ -192,6 +195,7 @@ impl Node {
         if let Some(late) = &mut self.late_reads {
             late.extend(done.extract_if(.., |done| matches!(done, Done::Read(..))));
         }
+        done.retain(|done| !(self.loses_checkpoints && matches!(done, Done::Checkpointed)));
         done.into_iter().for_each(|done| broker.handle_done(done));
         assert_eq!((broker.distrust(), broker.counters().damaged_replicas), (None, 0));
 

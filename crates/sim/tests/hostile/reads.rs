@@ -3,7 +3,6 @@
 use std::cell::Cell;
 use std::time::Duration;
 
-use runnel_model::config::Config;
 use runnel_model::ids::ConnectionId;
 use runnel_proto::wire::call::Kind;
 use runnel_proto::wire::{self, Answer, Call, Open, answer, event, request};
@@ -268,13 +267,12 @@ fn a_follow_that_asks_for_few_bytes_is_a_small_read() {
 #[test]
 fn pages_get_shorter_while_many_listings_wait_and_leave_out_no_unsaved_channel() {
     let names = Vec::from_iter((0..300).map(|number| format!("{number:0250}")));
-    let mut node = Node::with(Config { checkpoint_age: Duration::from_secs(3_600), ..Config::default() });
-    node.connect(READER, 1);
+    let (mut node, listers) = (Node::new(), (2..=40).map(ConnectionId));
+    [READER].into_iter().chain(listers.clone()).for_each(|it| node.connect(it, it.0 as u8));
+    node.loses_checkpoints = true;
     names.iter().rev().for_each(|name| _ = node.call(READER, "", name, Kind::Send(wire::Send::default())));
-    let listers = (2..=40).map(|client| (ConnectionId(100 + u64::from(client)), client));
-    listers.clone().for_each(|(connection, client)| node.connect(connection, client));
     node.queued_reads = Some(Vec::new());
-    for (connection, _) in listers {
+    for connection in listers {
         node.begin_call(connection, ("", ""), 0, Kind::List(wire::List::default()));
     }
     node.run(2);
@@ -284,7 +282,7 @@ fn pages_get_shorter_while_many_listings_wait_and_leave_out_no_unsaved_channel()
     loop {
         let list = Kind::List(wire::List { after, ..Default::default() });
         let answer::Kind::Listing(page) = node.call(READER, "", "", list) else { panic!("it is refused") };
-        assert!(page.channels.len() <= 16, "{} {}", page.channels.len(), waiting.len());
+        assert!(page.channels.len() <= 16, "{}", page.channels.len());
         listed.extend(page.channels.into_iter().map(|it| String::from_utf8(it.name.into()).unwrap()));
         after = page.next;
         if after.is_empty() {

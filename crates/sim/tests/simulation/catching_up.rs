@@ -143,26 +143,25 @@ fn a_node_that_is_far_behind_after_a_cut_is_catching_up_and_not_ready() {
     // A leads when it is cut off.
     for node in [A, C] {
         play_so_often(1, setup, |world, client| {
-            let load_for = |world: &mut World, span| {
-                let end = world.now() + span;
-                load_until(world, client, |world| world.now() >= end);
-            };
-            world.isolate(node);
-            load_for(world, ABSENCE);
-            world.rejoin(node);
-            load_for(world, seconds(2));
-            let status = world.status(node).unwrap();
-            assert_eq!((status.state(), status.is_ready), (NodeState::CatchingUp, false));
             let applied =
                 |world: &World, node| world.status(node).unwrap().replicas[SHARD.0 as usize].applied_index;
-            let mut of_b = vec![applied(world, B)];
+            // Loads for a second, and gives how far B has applied then.
+            let load = |world: &mut World| {
+                let end = world.now() + seconds(1);
+                load_until(world, client, |world| world.now() >= end);
+                applied(world, B)
+            };
+            world.isolate(node);
+            let mut of_b = Vec::from_iter((0..ABSENCE.as_secs()).map(|_| load(world)));
+            world.rejoin(node);
+            of_b.extend([load(world), load(world)]);
+            let status = world.status(node).unwrap();
+            assert_eq!((status.state(), status.is_ready), (NodeState::CatchingUp, false));
             while !world.status(node).unwrap().is_ready {
-                assert!(of_b.len() < 40, "it does not get ready");
-                load_for(world, seconds(1) / 2);
-                of_b.push(applied(world, B));
+                assert!(of_b.len() < 30, "it does not get ready");
+                of_b.push(load(world));
             }
-            let four_seconds_ago = of_b[of_b.len().saturating_sub(9)];
-            assert!(applied(world, node) >= four_seconds_ago, "it is ready while it is far behind");
+            assert!(applied(world, node) >= of_b[of_b.len() - 5], "it is ready while it is 4 s behind");
             // The shard goes back to A, and no handover makes a node unready.
             let end = world.now() + ABSENCE;
             load_until(world, client, |world| {

@@ -77,13 +77,16 @@ impl Invitations {
     }
 
     /// Until when pools must leave a session's channels alone, because its holds may yet come back.
-    /// A client is not counted as absent for as long as it is the leader that keeps it waiting.
+    /// A client is not counted as absent for as long as it is the leader that keeps it waiting, or as it is heard and has yet
+    /// to report. Its reattaches may then be queued behind large sends.
     pub fn expected_until(&self, session: SessionId, bindings: &Bindings, cx: ReadContext) -> Instant {
         if self.is_in_lane(session) {
             return cx.now + cx.view.config.absence;
         }
         let deferred = bindings.get(session).map_or(Instant::ZERO, |it| it.expected_until);
-        deferred.max(bindings.seen_at(session, cx.now) + cx.view.config.absence)
+        let reporting = self.connection_of(session).and_then(|id| cx.local.clients.all.get(&id));
+        let heard_at = reporting.map_or(Instant::ZERO, |connection| connection.shared.heard_at.get());
+        deferred.max(bindings.seen_at(session, cx.now).max(heard_at) + cx.view.config.absence)
     }
 
     fn is_in_lane(&self, session: SessionId) -> bool {
