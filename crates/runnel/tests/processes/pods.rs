@@ -134,25 +134,36 @@ async fn pods_found_a_cluster_and_it_is_scaled_up_rolled_and_scaled_down() {
     .await;
 }
 
-/// Runs `deploy/roll` with a `kubectl` that has two outdated pods, and whose `exec` fails in the named pod.
-/// Gives whether it succeeded, and what it did to pods.
-fn roll(unwilling: &str) -> (bool, Vec<String>) {
+/// Runs `deploy/roll` with a `kubectl` that has two outdated pods. Its first call that begins with `failing` fails with `error`.
+/// Gives whether the script succeeded, and its waits and evictions.
+fn roll(failing: &str, error: &str) -> (bool, Vec<String>) {
     let folder = tempfile::tempdir().unwrap();
-    let kubectl = format!(
-        "kubectl() {{ echo \"$*\" >> calls; case $* in 'get pods'*) echo pod/a pod/b;; 'exec {unwilling} '*) return 1;; esac; }}"
-    );
+    let fail = format!("[ -e failed ] || {{ touch failed; echo '{error}' >&2; return 1; }}");
+    let answers = format!("'get pods'*) echo pod/a pod/b;; *namespace}}) echo ns;; '{failing}'*) {fail};;");
+    let kubectl =
+        format!("sleep() {{ :; }}; kubectl() {{ echo \"$*\" >> calls; case $* in {answers} esac; }}");
     let script = format!("{kubectl}\n{}", include_str!("../../../../deploy/roll"));
     let status = Command::new("sh").args(["-c", &script]).current_dir(&folder).status().unwrap();
     let calls = fs::read_to_string(folder.path().join("calls")).unwrap();
-    let on_pods = calls.lines().filter(|call| call.contains(" pod/") && !call.contains("--for create"));
-    (status.success(), on_pods.map(|call| call.split(" --timeout").next().unwrap().into()).collect())
+    let is_step =
+        |call: &&str| call.contains(" pod/") && !call.contains("--for create") || call.contains("/eviction");
+    (
+        status.success(),
+        calls.lines().filter(is_step).map(|call| call.split(" --timeout").next().unwrap().into()).collect(),
+    )
 }
 
 #[test]
-fn an_upgrade_deletes_a_pod_only_once_the_cluster_can_spare_it() {
+fn an_upgrade_evicts_a_pod_only_once_the_cluster_and_the_budget_can_spare_it() {
     assert!(MANIFEST.contains("  updateStrategy:\n    type: OnDelete\n"));
-    let steps = ["exec POD -- runnel cluster wait", "delete POD", "wait POD --for condition=Ready"];
-    let all = ["pod/a", "pod/b"].map(|pod| steps.map(|step| step.replace("POD", pod))).concat();
-    assert_eq!(roll("none"), (true, all.clone()));
-    assert_eq!(roll("pod/b"), (false, all[..4].to_vec()));
+    let steps = [
+        "exec pod/POD -- runnel cluster wait",
+        "create --raw /api/v1/namespaces/ns/pods/POD/eviction -f -",
+        "wait pod/POD --for condition=Ready",
+    ];
+    let all = ["a", "b"].map(|pod| steps.map(|step| step.replace("POD", pod))).concat();
+    assert_eq!(roll("none", ""), (true, all.clone()));
+    assert_eq!(roll("exec pod/b", ""), (false, all[..4].to_vec()));
+    assert_eq!(roll("create", "it would violate the disruption budget"), (true, [&all[..2], &all].concat()));
+    assert_eq!(roll("create", "it is forbidden"), (false, all[..2].to_vec()));
 }
