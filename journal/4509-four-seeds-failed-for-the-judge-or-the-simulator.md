@@ -12,3 +12,12 @@ An independent trace found these causes and wrote the changes. A second reader c
 Cheaper simulated reads once hid that small follows waited behind replays. That has its own fix and tests now ([4504](4504-short-reads-waited-behind-replays.md)).
 
 **Left.** Transfers that share a scan poll each other with empty chunks. What that costs on real nodes has not been measured.
+
+## Three fresh seeds of `38686322`
+
+All three have background work at its slowest. They take other courses now, so they were traced on that commit.
+
+| Seed | What it showed |
+|---|---|
+| 18000021787532, 118000021787544 | One draining node sends seven or more transfers at once, as in the third row above. With six times the judge's patience, and nothing else changed, both come to rest unaided and pass. |
+| 18000012787543 | One node is empty and waits for a leader, a second is down, and a third's disk hangs. Two more then lack witnesses, and status says so. That is promise 11's exception, but the judge counts the empty node as a witness. The judge is not mended. |
