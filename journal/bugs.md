@@ -888,3 +888,4 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [4511](4511-an-upload-in-a-failover-lost-its-holds.md) An upload during a failover lost its client's holds.
 - [4512](4512-a-backlog-kept-a-shard-from-opening.md) A backlog kept a client from opening a shard.
 - [4513](4513-a-roll-deleted-a-pod-beside-an-evicted-one.md) A roll deleted a pod while another was being evicted.
+- [4514](4514-a-read-began-early-before-the-roll-call.md) A read began early just after its leader's clock was set.

@@ -540,6 +540,11 @@ impl Clock {
         self.leap
     }
 
+    /// Whether this node's wall clock has leapt so lately that the log may not have the roll call's result yet.
+    pub fn has_just_leapt(&self, now: Instant) -> bool {
+        self.leap.is_some() && micros(now) < self.last_jump.1 + 3 * span_micros(ROLL_CALL)
+    }
+
     /// How many milliseconds the wall clock is ahead of the bounds during a leap. It is negative if the clock is behind.
     pub fn leap_millis(&self) -> i64 {
         self.leap.and(self.bounds).map_or(0, |bounds| self.wall_error(bounds))

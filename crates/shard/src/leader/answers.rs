@@ -18,6 +18,7 @@ use super::context::query::{Condition, Query, Wanted};
 use super::context::reply_to::ReplyTo;
 use super::context::timer_queue::Timer;
 use super::delivery::inspect::describe_channel;
+use super::delivery::pages::awaits_roll_call;
 use super::leading::{HeldBack, Leading};
 use super::upkeep::topics::confirmed_description;
 use crate::state::{Outcome, Recollection, SlotId};
@@ -152,6 +153,7 @@ impl Leading<'_> {
                 self.cx.answer(reply_to.connection, reply_to.number, answer::Kind::Cluster(cluster));
             }
             Query::Refusal(reply_to, error) => self.cx.refuse(reply_to.connection, reply_to.number, error),
+            Query::Page(ref page) if awaits_roll_call(page, &self.cx) => return self.hold_back(query, since),
             Query::Page(page) => {
                 self.cx.waited(connection, is_attach);
                 return self.parts.pages.queue(page, &mut self.cx);

@@ -331,9 +331,8 @@ fn a_message_is_found_although_its_leader_s_clocks_gain_a_whole_leap_during_a_cu
     }
 }
 
-/// A known issue. Most nodes have yet to say that their clocks were not set with the leader's (journal 4440).
+/// Most nodes have yet to say that their clocks were not set with the leader's, so the read waits for them.
 #[test]
-#[should_panic(expected = "is too old for the read")]
 fn a_read_does_not_begin_early_just_after_its_leader_s_clock_was_set() {
     let mut story = Story::new(0);
     story.world.run_for(seconds(3));

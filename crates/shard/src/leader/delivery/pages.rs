@@ -90,6 +90,15 @@ fn listing_start(topic: TopicId, cx: &LeaderContext) -> Began {
     Began { saved_index: cx.state.saved_index(), time: cx.state.summary.time, eras }
 }
 
+/// Whether a read since a time would begin early for a leap of the leader's clock, which the other clocks are about to refute or confirm.
+pub fn awaits_roll_call(page: &PageCall, cx: &LeaderContext) -> bool {
+    let PageKind::Read(_, wire::Read { start: Some(read::Start::Since(time)), .. }) = page.kind else {
+        return false;
+    };
+    cx.view.clock.has_just_leapt(cx.now)
+        && EarlyDates::earliest_date(&cx.state.summary.leap_dates, time) < time
+}
+
 pub fn begin_read(
     reply_to: ReplyTo,
     slot: SlotId,
