@@ -183,8 +183,8 @@ impl StoppedReplica {
 
     /// The names whose records [`StoppedReplica::apply`] needs.
     pub fn wanted(&mut self) -> Records {
-        self.state.prepare();
-        self.state.table.take_wanted().unwrap_or_default()
+        self.state.prepare_ahead(usize::MAX);
+        self.state.table.take_wanted(usize::MAX).unwrap_or_default().1
     }
 
     /// Applies the entries up to `last`, and gives what a checkpoint must store. Those after `committed` are in a generation

@@ -3,6 +3,8 @@
 
 use std::time::Duration;
 
+use crate::memory::MemoryBudget;
+
 /// One boot of a machine. The machine's uptime lets two processes of the same boot compare their monotonic clocks.
 #[derive(Clone, Copy, Debug)]
 pub struct Boot {
@@ -75,6 +77,8 @@ impl Default for PerConnection {
 /// Sizes and patience.
 #[derive(Clone, Debug)]
 pub struct Config {
+    /// All the memory that the node may use. [`Config::memory`] has the parts of it that go to channels' records.
+    pub memory_bytes: u64,
     /// The channel tables evict above this, and channels that nobody holds above a 32nd of it, or
     /// a quarter while there are pools. A leader's holds and unsaved changes stay regardless.
     pub cache_bytes: u64,
@@ -165,9 +169,17 @@ pub struct Config {
     pub shared_floor: PerConnection,
 }
 
+impl Config {
+    /// How the node's memory is divided.
+    pub fn memory(&self) -> MemoryBudget {
+        MemoryBudget(self.memory_bytes)
+    }
+}
+
 impl Default for Config {
     fn default() -> Config {
         Config {
+            memory_bytes: 8 << 30,
             cache_bytes: 1 << 30,
             cache_age: Duration::from_secs(120),
             checkpoint_bytes: 128 << 20,

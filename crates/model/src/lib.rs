@@ -19,6 +19,7 @@ pub mod early_dates;
 pub mod fingerprint;
 pub mod handles;
 pub mod ids;
+pub mod memory;
 pub mod message;
 pub mod notes;
 pub mod packing;

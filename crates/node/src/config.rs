@@ -48,6 +48,8 @@ pub struct Config {
     pub cache_bytes: Option<u64>,
     /// The memory budget of clients' sessions.
     pub session_bytes: Option<u64>,
+    /// All the memory that the process may use, if that is known.
+    pub memory_bytes: Option<u64>,
     /// How many bytes a second it takes of shards that are moved to it.
     pub move_rate: Option<u64>,
     /// The most workers that it may have. It never has more than its load needs, and its cores can carry.

@@ -148,6 +148,8 @@ pub fn run(
     };
     let Opened { store, buffer, writer, recovered } = folder.open(options)?;
     let mut limits = runnel_model::config::Config::default();
+    limits.memory_bytes = config.memory_bytes.unwrap_or(limits.memory_bytes);
+    limits.checkpoint_bytes = limits.checkpoint_bytes.min(limits.memory().checkpoint_bytes());
     limits.cache_bytes = config.cache_bytes.unwrap_or(limits.cache_bytes);
     limits.recent_bytes = (limits.cache_bytes / 8) as usize;
     limits.session_bytes = config.session_bytes.unwrap_or(limits.session_bytes);

@@ -10,8 +10,9 @@ const AMPLE_BYTES: f64 = (8_u64 << 30) as f64;
 const FIXED_BYTES: f64 = (768 << 20) as f64;
 const LEAST_SHARE: f64 = 1.0 / 16.0;
 
+static LIMIT: LazyLock<Option<u64>> = LazyLock::new(|| limit(Path::new("/")));
 static SHARE: LazyLock<f64> = LazyLock::new(|| {
-    let Some(limit) = limit(Path::new("/")).filter(|&limit| share_of(limit) < 1.0) else { return 1.0 };
+    let Some(limit) = LIMIT.filter(|&limit| share_of(limit) < 1.0) else { return 1.0 };
     tracing::info!(
         limit,
         "memory is short, so the default budgets are {:.0}% of the usual",
@@ -19,6 +20,11 @@ static SHARE: LazyLock<f64> = LazyLock::new(|| {
     );
     share_of(limit)
 });
+
+/// The memory that this process may use, where the system says so.
+pub fn available() -> Option<u64> {
+    *LIMIT
+}
 
 /// The default on this machine of a budget that is usually this.
 pub fn fit(usual: u64) -> u64 {

@@ -553,6 +553,7 @@ fn configure(settings: Settings) -> Result<runnel_node::Config> {
         shuffles_workers: settings.shuffle_workers,
         shards: settings.shards,
         vitals: Arc::default(),
+        memory_bytes: memory::available(),
         cache_bytes: Some(settings.cache_bytes.map_or(memory::fit(usual.cache_bytes), |size| size.as_u64())),
         session_bytes: Some(
             settings.max_session_bytes.map_or(memory::fit(usual.session_bytes), |size| size.as_u64()),

@@ -131,7 +131,7 @@ impl Shard {
         let (index, state) = (self.state.summary.index + 1, &mut self.state);
         state.append(EntryHeader { index, ..EntryHeader::default() }, Address(index << 20), entry.into());
         state.prepare();
-        if let Some(wanted) = state.table.take_wanted() {
+        if let Some((_, wanted)) = state.table.take_wanted(usize::MAX) {
             state.loaded(&wanted).expect("a name without a record is well formed");
         }
         state.apply_next(index, &mut Counters::default()).expect("it is committed and loaded");

@@ -84,16 +84,23 @@ pub fn store(parts: &Parts, checkpoint: Checkpoint) -> Result<(), Error> {
 /// would leave three times their size resident, since the allocator keeps what is freed for some seconds.
 fn room_for(all: &[Changes]) -> Writes {
     const KEY_BYTES: usize = 8;
+    const GROUP_BYTES: usize = 4;
     const ITEM_BYTES: usize = 12;
     const RUN_BYTES: usize = 64;
     /// For a shard's pieces and its share of the catalog.
     const OTHER_WRITES: usize = 64;
     let (mut count, mut bytes) = (0, 0);
     for Changes { summary, records, unread, sessions, runs, placed, .. } in all {
-        let writes = records.len() + unread.len() + sessions.len() + runs.len() + OTHER_WRITES;
+        let all = Vec::from_iter(records.iter().map(|(key, _)| key));
+        let unread = unread.iter().map(|it| all[it.place as usize]);
+        let (unread_keys, name_bytes) = unread.fold((0, 0), |(keys, bytes), key| {
+            let groups = summary.group_count(key.topic);
+            (keys + groups, bytes + groups * (key.name.len() + GROUP_BYTES))
+        });
+        let writes = records.len() + unread_keys + sessions.len() + runs.len() + OTHER_WRITES;
         count += writes;
         bytes += writes * KEY_BYTES + summary.head().encoded_len() + records.bytes();
-        bytes += records.bytes() * unread.len() / records.len().max(1) / 2;
+        bytes += name_bytes;
         bytes += runs.len() * RUN_BYTES + placed.len() * ITEM_BYTES;
         bytes += sessions.iter().map(|(_, outcomes)| KEY_BYTES + outcomes.len()).sum::<usize>();
     }

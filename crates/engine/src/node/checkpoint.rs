@@ -1,7 +1,7 @@
 //! Checkpoints: what has changed in every shard goes to the index in one step, after which recovery
 //! no longer needs the log before it.
 //!
-//! One is started by the log's growth, so replay is bounded however long the node has run. The node
+//! One is started by the log's growth, so replay is bounded however long the node has run, or by the memory that the changes take. The node
 //! writes a note at the beginning and another at the end. In between, each worker collects its shards' changes.
 
 use std::time::Duration;
@@ -25,6 +25,8 @@ const SORTING_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_DEFERRED_WORK: u64 = 2;
 /// However busy the node is, one is due after so many times `checkpoint_bytes`. Sends are refused at eight times.
 const MAX_SPACED_WORK: u64 = 3;
+/// A checkpoint that has taken this long is taken to hang, so that leaders which wait for its memory hand over.
+const HUNG_AFTER: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
 enum Phase {
@@ -71,6 +73,11 @@ impl Checkpoints {
         matches!(self.phase, Phase::Idle)
     }
 
+    /// Whether the one that is under way has taken far too long.
+    pub fn has_hung(&self, now: Instant) -> bool {
+        !self.is_idle() && now >= self.last.at + HUNG_AFTER
+    }
+
     /// After how much work one is due.
     fn usual_work(&self, config: &Config) -> u64 {
         self.work_per_spacing.clamp(config.checkpoint_bytes, MAX_SPACED_WORK * config.checkpoint_bytes)
@@ -98,6 +105,7 @@ impl Node {
         self.is_checkpoint_wanted
             || self.checkpoints.was_wanted && !self.checkpoints.is_idle()
             || self.workers.quotas().room.is_running_out()
+            || self.view.memory.is_unsaved_short
     }
 
     pub(super) fn continue_checkpoint(&mut self, driver: &mut impl Driver<Node>) -> Result<(), Distrusted> {
@@ -140,6 +148,7 @@ impl Node {
         let due_work = if wants_room { config.checkpoint_bytes } else { self.checkpoints.usual_work(config) };
         let work = self.checkpoints.work_since(tally, &self.workers.local().counters);
         work >= due_work * u64::from(percent) / 100
+            || self.memory.changed_bytes >= config.memory().checkpoint_due()
             || self.workers.quotas().room.is_filling_with(work)
             || self.is_checkpoint_wanted
             || self.workers.quotas().room.is_running_out()
@@ -154,6 +163,7 @@ impl Node {
     pub(super) fn may_defer_checkpoint(&self) -> bool {
         self.workers.shards().all(|replica| replica.state.offspring.is_empty())
             && !self.workers.quotas().room.is_running_out()
+            && !self.view.memory.is_unsaved_short
             && self.checkpoints.work_since(&self.tally, self.counters())
                 < MAX_DEFERRED_WORK * self.checkpoints.usual_work(&self.view.config)
     }
@@ -194,7 +204,11 @@ impl Node {
         let spacings = self.view.config.checkpoint_spacing.div_duration_f64(self.checkpoints.interval);
         self.checkpoints.work_per_spacing = ((work - self.checkpoints.last.work) as f64 * spacings) as u64;
         self.checkpoints.last = Beginning { at: self.now, address: replay_from, work };
-        let to_carry: u64 = self.workers.shards().map(|replica| replica.bytes_before(stale)).sum();
+        let to_carry: u64 = self
+            .workers
+            .shards()
+            .map(|replica| replica.bytes_before(stale, self.read_context(replica)))
+            .sum();
         self.checkpoints.is_log_pinned = to_carry > self.workers.quotas().room.for_carrying();
         (self.checkpoints.replayed_bytes, self.checkpoints.early) =
             (0, (self.workers.local_mut().random() % 50) as u32);
@@ -242,6 +256,8 @@ impl Node {
 
     pub(super) fn checkpointed(&mut self) {
         self.checkpoints.phase = Phase::Idle;
+        // The last tick may have counted changes that this checkpoint has saved.
+        self.memory.changed_bytes = 0;
         self.workers.local_mut().counters.checkpoints += 1;
         self.workers.iter_mut().for_each(Worker::checkpointed);
         if let Some(worker) = self.workers.only() {

@@ -59,6 +59,7 @@ impl Node {
             }
             self.take_events();
             self.workers.resize(count, self.now);
+            self.review_memory();
         }
     }
 

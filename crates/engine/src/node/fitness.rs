@@ -155,7 +155,7 @@ impl Node {
             !self.witnessing.is_current(now.saturating_sub(allowance)) && now >= self.view.pause_grace_until;
         let doubts_time = self.timekeeping.has_long_doubted(self.view.clock.is_in_doubt(now), now);
         let has_stalled_read = self.workers.has_stalled_read(now)
-            || self.workers.shards().any(|replica| replica.awaits_stalled_index(now));
+            || self.workers.shards().any(|replica| replica.awaits_stalled_index(self.read_context(replica)));
         let reads_hang = has_stalled_read && now >= self.view.pause_grace_until;
         let cannot_repair = self.workers.shards().any(|replica| replica.has_unfit_disk(now));
         let is_unfit =

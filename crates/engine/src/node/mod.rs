@@ -21,6 +21,7 @@ mod heartbeats;
 mod identity;
 mod input_wait;
 mod loads;
+mod memory;
 mod recovery;
 mod relay;
 mod relayed_marks;
@@ -139,6 +140,7 @@ pub struct Node {
     subjects: subjects::Subjects,
     tally: Tally,
     checkpoints: Checkpoints,
+    memory: memory::Memory,
     erasure: Erasure,
     backup: Option<Backup>,
     /// Names this start, so that an echo of an earlier one is not taken for one of its own.
@@ -313,6 +315,8 @@ impl Node {
             || self.view.is_busy
             || self.is_stopping
             || self.view.load != Load::Normal
+            || self.view.memory.is_unsaved_short
+            || self.view.memory.is_cache_overrun
             || self.now < self.view.pause_grace_until
             || self.tally.unsynced_since().is_some()
             || self.workers.count() > 1
@@ -350,6 +354,7 @@ impl Node {
         let sends = self.workers.local().counters.sends;
         self.view.is_busy = sends - std::mem::replace(&mut self.sends_at_tick, sends) >= BUSY_SENDS;
 
+        self.review_memory();
         let (config, replicas) = (&self.view.config, || self.workers.shards());
         let unapplied: u64 = replicas()
             .filter(|replica| replica.leader().is_some())

@@ -137,6 +137,7 @@ impl Node {
             subjects: Default::default(),
             tally: Default::default(),
             checkpoints: Default::default(),
+            memory: Default::default(),
             process: worker.local.random(),
             ticks: Default::default(),
             timekeeping: Timekeeping::new(start.boot),
@@ -177,6 +178,7 @@ impl Node {
         broker.witnessing.entrusted = entrusted.into_iter().map(|it| (NodeId(it.node), it.mark)).collect();
         broker.witnessing.follow(&broker.view.cluster, broker.view.node);
         broker.spread_cluster();
+        broker.review_memory();
         Ok(broker)
     }
 

@@ -53,6 +53,9 @@ impl Worker {
         if let Done::Read(job, _) | Done::Skipped(job) = done {
             self.unrepaired_reads.forget(job);
         }
+        if let Done::Loaded(_, records) = &done {
+            self.lookups.answered(records);
+        }
         let (shards, mut cx) = self.split(view, now);
         match done {
             Done::Synced(..)
@@ -64,7 +67,7 @@ impl Worker {
             }
             Done::Loaded(space, records) => {
                 let replica = shards.of_space(space).and_then(|shard| shards.touch(shard));
-                if replica.is_some_and(|replica| replica.state.loaded(&records).is_err()) {
+                if replica.is_some_and(|replica| replica.loaded(&records, now).is_err()) {
                     cx.out.emit(NodeEvent::UnreadableRecord);
                 }
             }

@@ -12,6 +12,7 @@ mod clients;
 mod cold_reads;
 mod disk;
 mod log;
+mod lookups;
 mod mail;
 mod parallel;
 mod peers;
@@ -30,6 +31,7 @@ pub use checkpoint::{CheckpointPlan, Collected};
 pub use clients::shard_of_request;
 use log::LockingLog;
 pub use log::{Appends, CountedLog};
+use lookups::Lookups;
 pub use mail::Mail;
 use parallel::Parallel;
 pub use parallel::{Briefing, NodeInput};
@@ -71,6 +73,7 @@ pub struct Worker {
     bytes_to_finish: u64,
     /// The [`Shard::next_deadline`] of each shard that has one.
     deadlines: BTreeMap<ShardId, Instant>,
+    lookups: Lookups,
     unrepaired_reads: UnrepairedReads,
     /// The disk watermark of the log's open batch.
     mark: Shared<Mark>,
@@ -132,6 +135,7 @@ impl Worker {
             unfinished: BTreeSet::new(),
             bytes_to_finish: 0,
             deadlines: BTreeMap::new(),
+            lookups: Lookups::default(),
             unrepaired_reads: UnrepairedReads::default(),
             mark,
             appends: Vec::new(),
@@ -250,6 +254,10 @@ impl Worker {
                 return Stepped::Interrupted;
             }
         }
+        while let Some(shard) = self.quotas.applying.next_turn() {
+            self.advance(shard, view, now, log);
+            self.finish(shard, view, now);
+        }
         self.serve_ready_sets(view, now);
         self.serve_lanes(view, now);
         let slices = self.collection.take_slices();
@@ -326,17 +334,27 @@ impl Worker {
     ) {
         self.bytes_to_finish = 0;
         while let Some(shard) = self.unfinished.pop_first() {
-            let (shards, mut cx) = self.split(view, now);
-            let Some(replica) = shards.get_mut(shard) else { continue };
-            let applied_before = cx.local.counters.calls_applied;
-            replica.finish(&mut cx);
-            let calls = cx.local.counters.calls_applied - applied_before;
-            shards.count_work(shard, calls);
-            self.collection.calls += calls;
+            self.finish(shard, view, now);
             if self.parallel.may_cut_step_short() && driver.is_pause_wanted() {
-                return;
+                break;
             }
         }
+        self.start_lookups(view, now);
+    }
+
+    fn finish(&mut self, shard: ShardId, view: &NodeView, now: Instant) {
+        let Worker { shards, local, quotas, out, lookups, collection, .. } = self;
+        let mut cx = Context { now, view, local, quotas, out };
+        let Some(replica) = shards.get_mut(shard) else { return };
+        let applied_before = cx.local.counters.calls_applied;
+        replica.finish(&mut cx);
+        let calls = cx.local.counters.calls_applied - applied_before;
+        if replica.state.table.has_wanted() {
+            lookups.await_turn(shard);
+            lookups.start_in_turns(shards, &mut cx);
+        }
+        shards.count_work(shard, calls);
+        collection.calls += calls;
     }
 
     pub(crate) fn start_jobs<Source>(&mut self, driver: &mut impl Driver<Source>) {
@@ -380,6 +398,9 @@ impl Worker {
         let (shards, mut cx) = self.split(view, now);
         shards.touch_all(|replica: &mut Shard| {
             replica.state.table.eviction = tick.eviction;
+            if view.memory.is_cache_overrun {
+                cx.local.counters.evictions += replica.state.table.shed();
+            }
             if tick.is_heartbeat {
                 cx.local.counters.evictions += replica.state.table.age();
                 replica.send_deferred();
@@ -419,6 +440,7 @@ impl Worker {
             || self.shards.has_touched()
             || !self.unfinished.is_empty()
             || clients.may_have_turns()
+            || self.quotas.applying.has_turns()
         {
             return Some(now);
         }

@@ -75,6 +75,8 @@ impl Readers {
         };
         let place = match (&job, &ticket) {
             (_, Some(ticket)) => ticket.place,
+            // Shards take turns, so that one's burst does not make another's lookup look hung.
+            (Job::Load(space, _), None) => Place::of(space.0.into()),
             // A backup takes turns with the subjects that read pages, as one more of them.
             (Job::Backup(..), None) => Place::of(u64::MAX),
             // Each kind is an owner, so that entries wait for one urgent chunk and one sweep at most.

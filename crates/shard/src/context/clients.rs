@@ -17,6 +17,7 @@ use std::time::Duration;
 use runnel_model::command::ClientId;
 use runnel_model::config::{PerConnection, TICK};
 use runnel_model::ids::{ConnectionId, Map, SubjectId};
+use runnel_model::memory::MemoryBudget;
 use runnel_model::shares::Shares;
 use runnel_model::time::Instant;
 use runnel_proto::grants::Grants;
@@ -27,7 +28,7 @@ use runnel_proto::{Code, Error, ShardId, frame};
 use super::buffers::SpareBuffers;
 use super::connection::SharedConnection;
 use super::relay::Relay;
-use super::{Lane, Shared};
+use super::{Lane, Pin, Shared};
 use crate::audit::Act;
 use crate::prefetch::{prefetch_line, prefetch_room};
 use crate::state::HoldId;
@@ -204,6 +205,8 @@ pub struct Clients {
     /// Of the connections that have a token: their holds, and their follows and pages that wait.
     holds: Shared<Shares>,
     waiting_reads: Shared<Shares>,
+    /// Of all connections, in bytes.
+    pins: Shared<Shares>,
     /// All output that the driver has yet to take.
     gathered: usize,
     /// How much of that is messages that had waited, and were still in memory.
@@ -234,6 +237,7 @@ impl Clients {
             shared_floor,
             holds: Shared::default(),
             waiting_reads: Shared::default(),
+            pins: Shared::default(),
             by_relay_id: Map::default(),
             probes: Shared::default(),
             gathered: 0,
@@ -257,6 +261,7 @@ impl Clients {
             is_short: self.is_short,
             holds: self.holds.clone(),
             waiting_reads: self.waiting_reads.clone(),
+            pins: self.pins.clone(),
             resuming: self.resuming.for_worker(),
             ..Clients::new(self.room, self.shared_floor, self.seed)
         };
@@ -394,6 +399,7 @@ impl Clients {
     pub fn remove(&mut self, id: ConnectionId) {
         if let Some(gone) = self.all.remove(&id) {
             self.by_relay_id.remove(&gone.relay_id);
+            self.pins.lock().count(gone.subject, -(gone.shared.pinned.take() as isize));
             count_share(&self.holds, &gone, -(gone.shared.holds.take() as isize));
             count_share(
                 &self.waiting_reads,
@@ -401,6 +407,24 @@ impl Clients {
                 -((gone.shared.follows.take() + gone.shared.waiting_pages.take()) as isize),
             );
         }
+    }
+
+    /// Counts the memory that a hold, a follow or a waiting call has taken or, if `bytes` is negative, given back.
+    pub fn count_pinned(&mut self, id: ConnectionId, bytes: isize) {
+        if let Some(connection) = self.all.get(&id) {
+            connection.shared.pinned.add(bytes);
+            self.pins.lock().count(connection.subject, bytes);
+        }
+    }
+
+    /// What all of the node's connections have pinned.
+    pub fn pinned_bytes(&self) -> u64 {
+        self.pins.lock().total() as u64
+    }
+
+    /// Whether a connection's subject may pin `bytes` more. Clients without a token count as one subject.
+    pub fn has_room_to_pin(&self, id: ConnectionId, pin: Pin, bytes: usize, budget: MemoryBudget) -> bool {
+        self.all.get(&id).is_none_or(|it| pin.fits(&self.pins.lock(), it.subject, bytes, budget))
     }
 
     /// Whether the node has room for one more hold of a subject, if each connection may have `limit`.

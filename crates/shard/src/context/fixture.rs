@@ -19,7 +19,9 @@ impl Fixture {
     pub fn new(node: NodeId, cluster: Cluster, now: Instant) -> Fixture {
         let view = NodeView::new(node, Config::default(), cluster);
         let local = Local::new(&view.config, 0);
-        Fixture { now, view, local, quotas: Quotas::default(), out: Outbox::default() }
+        let mut quotas = Quotas::default();
+        quotas.applying.renew(u64::MAX, 0, u64::MAX);
+        Fixture { now, view, local, quotas, out: Outbox::default() }
     }
 
     pub fn context(&mut self) -> Context<'_> {

@@ -11,12 +11,13 @@ use runnel_model::ids::SpaceId;
 use runnel_model::time::Instant;
 use runnel_proto::NodeId;
 
-use super::{DiskRoom, LastChunk, Pulls, Shared, Tabs};
+use super::{ApplyCredit, DiskRoom, LastChunk, Pulls, Shared, Tabs};
 
 /// What a worker's shards may spend of the node's limits.
 #[derive(Default)]
 pub struct Quotas {
     pub room: DiskRoom,
+    pub applying: ApplyCredit,
     pub subjects: Tabs,
     common: Shared<Common>,
 }
@@ -34,10 +35,11 @@ struct Common {
 }
 
 impl Quotas {
-    /// For a new worker. The room must then be divided again.
+    /// For a new worker. The room and the memory must then be divided again.
     pub fn for_worker(&self) -> Quotas {
         Quotas {
             room: DiskRoom::default(),
+            applying: ApplyCredit::default(),
             subjects: self.subjects.for_worker(),
             common: self.common.clone(),
         }

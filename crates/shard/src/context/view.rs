@@ -11,8 +11,8 @@ use runnel_model::time::Instant;
 use runnel_proto::wire::Cluster;
 use runnel_proto::{NodeId, ShardId};
 
-use super::Peers;
 use super::timing::{Lateness, TimeoutFloor};
+use super::{MemoryState, Peers};
 
 /// How far behind the node's disk and state machines are.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -72,6 +72,7 @@ pub struct NodeView {
     /// The part of that which passes without any other node's help. Only this may hold up a follower:
     /// two nodes that each waited for the other to take its entries would wait for ever.
     pub disk_load: Load,
+    pub memory: MemoryState,
     /// Clients' calls wait long before the driver gets round to reading them.
     pub is_behind: bool,
     /// How many shards the node leads.
@@ -117,6 +118,7 @@ impl NodeView {
             health: Health { room_for_moves: u64::MAX, newest_format, ..Health::default() },
             load: Load::Normal,
             disk_load: Load::Normal,
+            memory: MemoryState::default(),
             is_behind: false,
             leaders: 0,
             topics_with_excess_eras: BTreeSet::new(),

@@ -13,6 +13,7 @@ use super::admission::bindings::Bindings;
 use super::admission::deferred::DeferredCalls;
 use super::admission::forecasts::Forecasts;
 use super::admission::latecomers::Latecomers;
+use super::admission::rations::Rations;
 use super::context::LeaderContext;
 use super::context::query::{JoinCall, Query};
 use super::context::reply_to::FollowId;
@@ -46,6 +47,7 @@ pub struct Parts {
     pub bindings: Bindings,
     pub binder: Binder,
     pub latecomers: Latecomers,
+    pub rations: Rations,
     pub holds: Holds,
     pub follows: Follows,
     pub invitations: Invitations,
@@ -71,6 +73,7 @@ impl Parts {
             bindings: Bindings::new(now),
             binder: Binder::default(),
             latecomers: Latecomers::default(),
+            rations: Rations::default(),
             holds: Holds::default(),
             follows: Follows::default(),
             invitations: Invitations::default(),

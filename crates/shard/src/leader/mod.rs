@@ -35,7 +35,7 @@ use runnel_model::time::Instant;
 use runnel_proto::ShardId;
 
 use crate::context::{Context, ReadContext};
-use crate::state::State;
+use crate::state::{SlotId, State};
 use context::LeaderContext;
 use context::proposals::Proposals;
 use context::rate_limit::RateLimit;
@@ -128,6 +128,11 @@ impl Leader {
     /// How many clients have the shard open.
     pub fn client_count(&self) -> usize {
         self.parts.bindings.bound()
+    }
+
+    /// The records that the queries need which wait for no entry beyond `applied`, in their order.
+    pub(crate) fn slots_of_next_queries(&self, applied: u64) -> impl Iterator<Item = SlotId> {
+        self.proposals.due_queries(applied).filter_map(|query| query.slot())
     }
 
     pub fn hold_count(&self) -> usize {

@@ -14,6 +14,7 @@ mod lease;
 mod load;
 mod log_only;
 mod members;
+mod memory;
 mod message_repair;
 mod recovery;
 mod repair;
@@ -33,6 +34,7 @@ use raft::eraftpb::MessageType;
 use runnel_proto::wire::{Lag, ReplicaStatus, Route, replica_status::Role, replica_status::Service};
 use runnel_proto::{NodeId, ShardId};
 
+pub use memory::LOOKUPS_PER_JOB;
 pub use message_repair::RepairProgress;
 pub use recovery::{Replay, StartError};
 
@@ -42,7 +44,7 @@ use runnel_model::config::TICK;
 use runnel_model::ids::{ReplicaId, SpaceId};
 use runnel_model::message::Address;
 use runnel_model::notes::{Identity, Note};
-use runnel_model::storage::{Job, Log};
+use runnel_model::storage::Log;
 use runnel_model::summary::{LogEnd, Summary};
 use runnel_model::time::Instant;
 
@@ -91,6 +93,8 @@ pub struct Shard {
     leases: Leases,
     apply_lag: ApplyLag,
     apply_pause: ApplyPause,
+    /// Committed entries wait for a turn at the memory for unsaved changes.
+    awaits_memory: bool,
     followers: Followers,
     transfer: Transfer,
     splits: Splits,
@@ -139,6 +143,7 @@ impl Shard {
             leases: Leases::new(cx.now),
             apply_lag: ApplyLag::default(),
             apply_pause: ApplyPause::default(),
+            awaits_memory: false,
             followers: Followers::default(),
             transfer: Transfer::default(),
             splits: Splits::default(),
@@ -223,7 +228,10 @@ impl Shard {
         };
         let (kind, term, from) = (message.msg_type, message.term, ReplicaId(message.from));
         let is_stalled = self.state.pending_bytes() > cx.view.config.backlog_bytes
-            && self.state.summary.index < self.consensus.committed();
+            && self.state.summary.index < self.consensus.committed()
+            || cx.view.memory.is_backlog_full
+                && self.state.is_far_behind()
+                && self.has_entries_to_apply(cx.read());
         let candidate_end = LogEnd { term: message.log_term, index: message.index };
         match kind {
             MsgAppend if self.takes_no_entries() || !self.claim_room_for(&message, cx) => return,
@@ -342,7 +350,7 @@ impl Shard {
             }
             self.write(cx, log);
             if self.consensus.leads() {
-                self.apply(cx);
+                self.within_memory(cx, Shard::apply);
             }
             // What was applied may have let a query propose something.
             if self.leader.as_ref().and_then(Leader::batch_due).is_none_or(|due| due > cx.now) {
@@ -398,21 +406,21 @@ impl Shard {
         !may_wait
     }
 
-    /// The part of its turn that no message waits for: looking up the records of new entries and, on a follower,
-    /// applying the committed ones.
+    /// The part of its turn that no message waits for: finding the records of new entries and, on a follower,
+    /// applying the committed ones. The worker must then have it [look up](Shard::look_up) those that are not in memory.
     pub fn finish(&mut self, cx: &mut Context) {
         self.finished_at = cx.now;
         // The records of a replica that is being repaired must not be looked up.
         if !self.is_repairing() {
             self.state.prepare();
             if !self.consensus.leads() {
-                self.state.apply_unwatched(self.consensus.committed(), &mut cx.local.counters);
-                self.apply(cx);
+                self.within_memory(cx, |replica, cx| {
+                    replica.state.apply_unwatched(replica.consensus.committed(), &mut cx.local.counters);
+                    replica.apply(cx);
+                });
+            } else {
+                self.state.lookups.note_leadership();
             }
-        }
-        if let Some(wanted) = self.state.table.take_wanted() {
-            cx.local.counters.loads += wanted.len() as u64;
-            cx.local.jobs.push(Job::Load(self.state.space, wanted));
         }
     }
 
@@ -490,6 +498,11 @@ impl Shard {
         LogEnd { term: self.consensus.last_term(), index: self.consensus.last_index() }
     }
 
+    /// Whether it follows, and could apply what is committed.
+    pub fn is_follower_with_copy(&self) -> bool {
+        !self.consensus.leads() && !self.is_repairing() && !self.state.is_placeholder()
+    }
+
     pub fn has_unapplied(&self) -> bool {
         self.state.summary.index < self.consensus.last_index()
     }
@@ -552,8 +565,8 @@ impl Shard {
     }
 
     /// How much a checkpoint must write again so that this replica keeps none of the log before `stale`.
-    pub fn bytes_before(&self, stale: Address) -> u64 {
-        if self.state.first_pending_address().is_some_and(|it| it < stale) {
+    pub fn bytes_before(&self, stale: Address, cx: ReadContext) -> u64 {
+        if self.state.first_pending_address().is_some_and(|it| it < stale) && !self.is_held_back(cx) {
             self.state.pending_bytes()
         } else {
             0
@@ -576,7 +589,8 @@ impl Shard {
         cx: &mut Context,
         log: &mut impl Log,
     ) -> Option<Address> {
-        if self.state.first_pending_address()? < stale {
+        // A backlog that takes many checkpoints to apply would be written again by each of them.
+        if self.state.first_pending_address()? < stale && !self.is_held_back(cx.read()) {
             self.stuck_at = Some(self.state.summary.index);
             let bytes = self.state.pending_bytes();
             if all_fit && bytes <= cx.quotas.room.for_carrying() {
@@ -603,10 +617,14 @@ impl Shard {
         }
     }
 
-    /// Whether this replica leads, and has long been unable to apply a committed entry, as when reads of the index hang.
-    pub fn awaits_stalled_index(&self, now: Instant) -> bool {
+    /// Whether this replica has long waited as a leader for a record, or to apply a committed entry, as when reads of the index hang.
+    /// A queue that advances does not count, since the next leader would have the same.
+    pub fn awaits_stalled_index(&self, cx: ReadContext) -> bool {
         let (applied, committed) = (self.state.summary.index, self.consensus.committed());
-        self.consensus.leads() && self.progress.cannot_apply(applied, committed, now)
+        self.consensus.leads()
+            && self.progress.cannot_apply(applied, committed, cx.now)
+            && !self.has_advancing_backlog(cx)
+            || self.has_hung_lookup(cx.now)
     }
 
     /// Whether the shard accepts and delivers messages, if this replica leads it.
@@ -615,6 +633,7 @@ impl Shard {
         match (self.progress.stall(self.leader.as_ref(), applied, committed, cx.now), &self.leader) {
             _ if !self.consensus.leads() => Service::Unreported,
             (Some(stall), _) => stall,
+            (None, Some(_)) if self.has_hung_lookup(cx.now) => Service::NotReading,
             (None, Some(leader)) => leader.service(&self.progress, &self.state, cx),
             // It is handing over.
             (None, None) => Service::Unproven,

@@ -82,6 +82,11 @@ impl Handles {
         self.loading.is_empty()
     }
 
+    /// The slots that [`Handles::are_loaded`] may still wait for, in the order in which it does.
+    pub fn loading(&self) -> impl Iterator<Item = SlotId> {
+        self.loading.iter().rev().copied()
+    }
+
     /// The most that a checkpoint writes for them.
     pub fn bytes(&self) -> u64 {
         self.bytes

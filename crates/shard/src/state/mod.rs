@@ -8,6 +8,7 @@ mod appending;
 mod apply;
 mod decoded;
 mod handles;
+mod lookups;
 mod offspring;
 mod prepared;
 mod recent;
@@ -30,6 +31,7 @@ use runnel_proto::wire::{Cluster, ClusterDiff};
 use smallvec::SmallVec;
 
 pub use apply::{Amendment, Applied, Observer, Subject};
+pub use lookups::Lookups;
 pub use offspring::Offspring;
 pub use recent::Recent;
 use runnel_model::channel::{RUN_LENGTH, Record};
@@ -43,13 +45,18 @@ use runnel_model::storage::{
 };
 use runnel_model::summary::{LogEnd, Summary};
 pub use sessions::{OUTCOME_BYTES, Outcome, Recollection, Sessions, Usage, UsageSums};
-pub use table::{Eviction, HoldId, SlotId, Table};
+pub use table::{Eviction, HoldId, SlotId, Table, unsaved_memory};
 
 use handles::Handles;
 use prepared::Prepared;
 use runs::Runs;
-use table::RecordCopy;
+use table::{RecordCopy, UnsavedCost};
 use unsaved::UnsavedParts;
+
+/// Entries are prepared only so many commands ahead of those that are applied, since a prepared one takes several times its size.
+const MAX_PREPARED_COMMANDS: usize = 4_096;
+/// What a message's place takes until it is saved: itself, its share of a run of locations, and its item in the checkpoint's batch.
+const PLACED_MEMORY: u64 = size_of::<Placed>() as u64 + 16;
 
 /// An entry that has been appended and not applied.
 pub struct Pending {
@@ -65,6 +72,7 @@ pub struct State {
     pub space: SpaceId,
     pub summary: Summary,
     pub table: Table,
+    pub lookups: Lookups,
     pub sessions: Sessions,
     pub recent: Recent,
     /// In the order of their splits.
@@ -86,6 +94,8 @@ pub struct State {
     pending: VecDeque<Pending>,
     /// How many of those, at the end, have not been prepared.
     unprepared: usize,
+    /// The commands of the others.
+    prepared_commands: usize,
     pending_bytes: u64,
     /// What the next checkpoint must store, and what the one in flight does.
     placed: Vec<Placed>,
@@ -93,8 +103,11 @@ pub struct State {
     saving_placed: Arc<Vec<Placed>>,
     runs: Runs,
     saving_runs: Runs,
-    /// The sum of [`Table::checkpoint_bytes`] over all slots.
-    dirty_bytes: u64,
+    /// The sum of [`Table::unsaved_cost`] over all slots.
+    dirty: UnsavedCost,
+    /// No entry is applied while [`State::changed_memory`] is this much or more.
+    changed_memory_limit: u64,
+    saving_memory: u64,
     unsaved_parts: UnsavedParts,
     /// What [`State::copy_changes`] has copied so far. No entry is applied while there is such a copy.
     copy: Option<RecordCopy>,
@@ -112,6 +125,7 @@ impl State {
             space,
             summary,
             table: Table::new(seed),
+            lookups: Lookups::default(),
             sessions: Sessions::default(),
             recent: Recent::default(),
             offspring: Vec::new(),
@@ -124,12 +138,15 @@ impl State {
             row_slots: Vec::new(),
             pending: VecDeque::new(),
             unprepared: 0,
+            prepared_commands: 0,
             pending_bytes: 0,
             placed: Vec::new(),
             saving_placed: Arc::default(),
             runs: Runs::default(),
             saving_runs: Runs::default(),
-            dirty_bytes: 0,
+            dirty: UnsavedCost::default(),
+            changed_memory_limit: u64::MAX,
+            saving_memory: 0,
             unsaved_parts: UnsavedParts::default(),
             copy: None,
             saving_index: 0,
@@ -220,25 +237,43 @@ impl State {
         prepared::prepare(header, data, &mut Vec::new()).is_ok()
     }
 
-    /// Pins the records that the newest entries need. The lookups of all these entries are made together,
-    /// because the processor can then wait for many cache misses at once.
+    /// Pins the records that the next entries need.
+    #[inline]
     pub fn prepare(&mut self) {
-        if self.is_placeholder || self.unprepared == 0 {
+        self.prepare_ahead(MAX_PREPARED_COMMANDS);
+    }
+
+    /// Whether some entries are too far ahead to be prepared.
+    #[inline]
+    pub fn is_far_behind(&self) -> bool {
+        self.prepared_commands >= MAX_PREPARED_COMMANDS
+    }
+
+    /// Prepares entries until `most` commands are prepared and not applied. The lookups of all these entries are made together,
+    /// because the processor can then wait for many cache misses at once.
+    pub fn prepare_ahead(&mut self, most: usize) {
+        if self.is_placeholder || self.unprepared == 0 || self.prepared_commands >= most {
             return;
         }
         self.pin_restored_handles();
-        let first = self.pending.len() - std::mem::take(&mut self.unprepared);
+        let first = self.pending.len() - self.unprepared;
         let mut keys = Vec::new();
         let mut key_counts: SmallVec<[usize; 32]> = SmallVec::new();
         for Pending { header, data, commands, .. } in self.pending.range_mut(first..) {
             let before = keys.len();
             let Ok(prepared) = prepared::prepare(header, data, &mut keys) else {
                 self.unreadable = Some(header.index);
+                self.unprepared = 0;
                 keys.truncate(before);
                 break;
             };
+            (self.unprepared, self.prepared_commands) =
+                (self.unprepared - 1, self.prepared_commands + prepared.len());
             *commands = prepared;
             key_counts.push(keys.len() - before);
+            if self.prepared_commands >= most {
+                break;
+            }
         }
         let slots = self.table.pin_all(&keys);
         let mut rest = &slots[..];
@@ -257,7 +292,36 @@ impl State {
 
     fn release(&mut self, entry: &Pending) {
         entry.slots.iter().for_each(|&slot| self.table.unpin(slot));
+        self.prepared_commands -= entry.commands.len();
         self.pending_bytes -= entry.data.len() as u64;
+    }
+
+    /// As [`Table::take_wanted`], for the records without which the next entry can't be applied.
+    pub fn take_wanted_by_next_entry(&mut self, most: usize) -> Option<(SlotId, Records)> {
+        let of_entry = self.pending.front().into_iter().flat_map(|entry| entry.slots.iter().copied());
+        self.table.take_wanted_among(self.handles.loading().chain(of_entry), most)
+    }
+
+    /// The memory that the changes since [`State::take_changes`] take, or will take in their checkpoint.
+    #[inline]
+    pub fn changed_memory(&self) -> u64 {
+        self.dirty.memory + self.placed.len() as u64 * PLACED_MEMORY
+    }
+
+    /// The same for the changes that were taken, until they are durable.
+    pub fn saving_memory(&self) -> u64 {
+        self.saving_memory
+    }
+
+    /// Has entries wait once [`State::changed_memory`] has reached `limit`.
+    #[inline]
+    pub fn limit_changed_memory(&mut self, limit: u64) {
+        self.changed_memory_limit = limit;
+    }
+
+    #[inline]
+    pub fn is_at_memory_limit(&self) -> bool {
+        self.changed_memory() >= self.changed_memory_limit
     }
 
     /// Takes the index's answer to [`Table::take_wanted`].
@@ -305,7 +369,7 @@ impl State {
 
     /// About the most that the changes since [`State::take_changes`] will add to the index.
     pub fn unsaved_bytes(&self) -> u64 {
-        self.dirty_bytes
+        self.dirty.disk
             + self.unsaved_parts.bytes()
             + self.sessions.unsaved_bytes()
             + if self.has_changes() { self.handles.bytes() } else { 0 }
@@ -333,13 +397,14 @@ impl State {
 
     /// Hands over what has changed since the last call, for a checkpoint.
     pub fn take_changes(&mut self) -> Changes {
+        self.saving_memory = self.changed_memory();
         let count = self.placed.len();
         let spare = Arc::into_inner(std::mem::take(&mut self.saving_placed));
         let spare = spare.filter(|it| (count..=4 * count).contains(&it.capacity()));
         let mut room = spare.unwrap_or_else(|| Vec::with_capacity(count + count / 2));
         room.clear();
         self.saving_placed = Arc::new(std::mem::replace(&mut self.placed, room));
-        (self.saving_index, self.dirty_bytes) = (self.summary.index, 0);
+        (self.saving_index, self.dirty) = (self.summary.index, UnsavedCost::default());
         self.unsaved_parts = UnsavedParts::default();
         self.saving_runs = self.runs.take();
         let (records, unread) = self.table.begin_saving(self.copy.take().unwrap_or_default());
@@ -359,7 +424,7 @@ impl State {
 
     /// The last changes that were taken are durable.
     pub fn saved(&mut self) {
-        self.saved_index = self.saving_index;
+        (self.saved_index, self.saving_memory) = (self.saving_index, 0);
         if self.placed.is_empty() {
             (self.placed, self.saving_placed) = Default::default();
         }

@@ -68,7 +68,7 @@ impl State {
 
         let sessions = self.sessions.encode_all();
         let session_bytes: usize = sessions.iter().map(|(_, bytes)| bytes.len()).sum();
-        self.dirty_bytes += (2 * upper.encoded_len() + session_bytes) as u64;
+        self.dirty.disk += (2 * upper.encoded_len() + session_bytes) as u64;
         self.offspring.push(Offspring {
             shard: child,
             summary: upper,

@@ -89,7 +89,7 @@ impl Replica {
             if let Some(record) = self.state.table.decoded(slot).filter(|_| !self.has_streams).cloned() {
                 self.state.table.put_as(Keep::Encoded, slot, &record);
                 // It is not the debt that is tested here.
-                self.state.dirty_bytes += 1 << 20;
+                self.state.dirty += super::UnsavedCost { disk: 1 << 20, memory: 1 << 20 };
             }
         }
     }

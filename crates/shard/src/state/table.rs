@@ -5,6 +5,7 @@
 //! that is not in the table can be looked up in the index at leisure: nothing changes it meanwhile.
 
 use std::borrow::Cow;
+use std::collections::VecDeque;
 use std::hash::BuildHasher;
 use std::hint::black_box;
 
@@ -44,6 +45,13 @@ const MAX_SLACK: usize = 96;
 const BULK_BYTES: usize = 512;
 /// The most that sends, appends and commits add to a record's encoding, in stamps, parts of the backlog, locations and three writers.
 const DECODED_GROWTH: u64 = 384;
+/// What a checkpoint takes for each key that it writes, beside the name and the record: its place in the batch, and room to sort those.
+const WRITE_MEMORY: u64 = 56;
+/// An unsaved record is in the table, in the copy that a checkpoint collects, and in the batch that it writes.
+const RECORD_COPIES: u64 = 3;
+/// While the tables must shed records, the hand moves on by this part of a round in each tick, and by so many slots more.
+const SHED_DIVISOR: usize = 16;
+const SHED_SLOTS: usize = 512;
 /// A decoded record that has been saved is encoded again once it has lain unused for so many seconds.
 const DECODED_AGE: u16 = 2;
 
@@ -76,6 +84,8 @@ const DIRTY: u8 = 2;
 const SAVING: u8 = 4;
 /// The index may have a record of this name.
 const STORED: u8 = 8;
+/// While it is [`LOADING`]: the index has been asked.
+const ASKED: u8 = STORED;
 /// Used since the clock hand last passed.
 const USED: u8 = 16;
 /// Its last change left a message unread.
@@ -85,7 +95,42 @@ const HELD: u8 = 64;
 /// The index lists it as unread, or will once the checkpoint under way is durable.
 const LISTED: u8 = 128;
 
+/// What a changed record costs until it is saved.
+#[derive(Clone, Copy, Default)]
+pub struct UnsavedCost {
+    /// The most that the next checkpoint will write for it.
+    pub disk: u64,
+    pub memory: u64,
+}
+
+impl std::ops::AddAssign for UnsavedCost {
+    #[inline]
+    fn add_assign(&mut self, other: UnsavedCost) {
+        (self.disk, self.memory) = (self.disk + other.disk, self.memory + other.memory);
+    }
+}
+
+impl std::ops::SubAssign for UnsavedCost {
+    #[inline]
+    fn sub_assign(&mut self, other: UnsavedCost) {
+        (self.disk, self.memory) = (self.disk - other.disk, self.memory - other.memory);
+    }
+}
+
+/// The memory that a changed record takes until it is saved, if its slot has so many bytes and so many groups get an unread key.
+#[inline]
+pub fn unsaved_memory(slot_bytes: usize, name: &[u8], groups: usize) -> u64 {
+    let unread_keys = groups as u64 * (name.len() as u64 + WRITE_MEMORY);
+    SLOT_OVERHEAD + RECORD_COPIES * slot_bytes as u64 + 2 * WRITE_MEMORY + unread_keys
+}
+
 impl Slot {
+    /// What a large record takes besides while it is decoded.
+    #[inline]
+    fn decoded_bulk(&self) -> u64 {
+        (self.bytes.len() / BULK_BYTES * BULK_BYTES) as u64
+    }
+
     #[inline]
     fn held_cost(&self) -> u64 {
         if self.flags & HELD == 0 { 0 } else { SLOT_OVERHEAD + self.bytes.len() as u64 }
@@ -150,12 +195,17 @@ pub struct Table {
     free: Vec<SlotId>,
     dirty: Vec<SlotId>,
     saving: Vec<SlotId>,
-    wanted: Records,
+    /// The slots that have yet to be asked of the index, in their order, among some that have been asked out of turn.
+    wanted: VecDeque<SlotId>,
+    unasked: usize,
+    asked: usize,
+    answered: u64,
     hand: usize,
     /// Steps that the hand is behind the time.
     owed: usize,
     bytes: u64,
     held_bytes: u64,
+    decoded_bulk: u64,
     bulk: u64,
     scratch: Vec<u8>,
     pub eviction: Eviction,
@@ -201,7 +251,7 @@ impl Table {
     }
 
     pub fn bytes(&self) -> u64 {
-        self.bytes + self.decoded.bytes()
+        self.bytes + self.decoded.bytes() + self.decoded_bulk
     }
 
     /// The part of [`Table::bytes`] that is of channels which nobody holds.
@@ -380,18 +430,77 @@ impl Table {
         self.slots[id.0 as usize] =
             Slot { bytes: self.scratch[..].into(), hash, flags: LOADING, ..Slot::default() };
         self.by_key.insert_unique(spread(hash), id, |id| spread(self.slots[id.0 as usize].hash));
-        self.wanted.push(key, &[]);
+        self.wanted.push_back(id);
+        self.unasked += 1;
         id
     }
 
-    /// The names that must be looked up in the index.
-    pub fn take_wanted(&mut self) -> Option<Records> {
-        (!self.wanted.is_empty()).then(|| std::mem::take(&mut self.wanted))
+    /// Whether some names have yet to be asked of the index.
+    #[inline]
+    pub fn has_wanted(&self) -> bool {
+        self.unasked != 0
+    }
+
+    /// How many names the index has been asked for, and has not answered.
+    pub fn asked(&self) -> usize {
+        self.asked
+    }
+
+    /// How many slots wait for their records.
+    #[inline]
+    pub fn unloaded(&self) -> usize {
+        self.unasked + self.asked
+    }
+
+    /// How many records have been loaded since the table was made.
+    pub fn answered(&self) -> u64 {
+        self.answered
+    }
+
+    /// Up to `most` names that must now be looked up in the index, with the slot of the first.
+    pub fn take_wanted(&mut self, most: usize) -> Option<(SlotId, Records)> {
+        let mut wanted = std::mem::take(&mut self.wanted);
+        let names = self.take_wanted_among(std::iter::from_fn(|| wanted.pop_front()), most);
+        if !self.has_wanted() {
+            wanted.clear();
+            wanted.shrink_to(STRIDE);
+        }
+        self.wanted = wanted;
+        names
+    }
+
+    /// The same for some slots, out of their turn. It takes no more from `ids` than it needs.
+    pub fn take_wanted_among(
+        &mut self,
+        mut ids: impl Iterator<Item = SlotId>,
+        most: usize,
+    ) -> Option<(SlotId, Records)> {
+        let (mut first, mut names) = (None, Records::default());
+        while names.len() < most
+            && let Some(id) = ids.next()
+        {
+            let slot = self.slots.get_mut(id.0 as usize);
+            if let Some(slot) = slot.filter(|slot| slot.flags & (LOADING | ASKED) == LOADING) {
+                slot.flags |= ASKED;
+                names.push(slot.key(), &[]);
+                first = first.or(Some(id));
+            }
+        }
+        (self.unasked, self.asked) = (self.unasked - names.len(), self.asked + names.len());
+        if !self.has_wanted() {
+            self.wanted.clear();
+        }
+        Some((first?, names))
     }
 
     /// Takes the index's answer for a name that was wanted.
     pub fn loaded(&mut self, key: Key, record: &[u8]) -> Result<(), Malformed> {
         let id = self.find(key, self.hash(key)).expect("a slot is not evicted while it loads");
+        match self.slots[id.0 as usize].flags & ASKED {
+            0 => self.unasked -= 1,
+            _ => self.asked -= 1,
+        }
+        self.answered += 1;
         self.slots[id.0 as usize].flags = if record.is_empty() { USED } else { USED | STORED };
         let decoded = Record::decode(record)?;
         self.slots[id.0 as usize].flags |= if decoded.read_by_all() < decoded.last { LISTED } else { 0 };
@@ -402,6 +511,11 @@ impl Table {
     #[inline]
     pub fn is_loaded(&self, id: SlotId) -> bool {
         self.slots[id.0 as usize].flags & LOADING == 0
+    }
+
+    /// Whether a name has a slot, even one that is still loading.
+    pub fn contains(&self, key: Key) -> bool {
+        self.find(key, self.hash(key)).is_some()
     }
 
     /// The slot of a name, if the table knows its record.
@@ -517,6 +631,7 @@ impl Table {
                 *slot.bytes.last_chunk_mut().expect("it has a record") = place.0.to_ne_bytes();
                 slot.slack = DECODED;
                 slot.pins += 1;
+                self.decoded_bulk += slot.decoded_bulk();
             }
         }
         let slot = &mut self.slots[id.0 as usize];
@@ -528,16 +643,37 @@ impl Table {
         }
     }
 
-    /// The most that the next checkpoint will write for a slot whose topic has so many groups.
+    /// What a slot whose topic has so many groups adds to the next checkpoint.
     #[inline]
-    pub fn checkpoint_bytes(&self, id: SlotId, groups: usize) -> u64 {
+    pub fn unsaved_cost(&self, id: SlotId, groups: usize) -> UnsavedCost {
         let slot = &self.slots[id.0 as usize];
         if slot.flags & DIRTY == 0 {
-            return 0;
+            return UnsavedCost::default();
         }
         let groups = if slot.flags & (UNREAD | LISTED) == 0 { 0 } else { groups };
         let growth = if slot.slack == DECODED { DECODED_GROWTH } else { 0 };
-        INDEX_ENTRY_BYTES + slot.bytes.len() as u64 + growth + unread_key_bytes(slot.key().name, groups)
+        let (bytes, name) = (slot.bytes.len(), slot.key().name);
+        UnsavedCost {
+            disk: INDEX_ENTRY_BYTES + bytes as u64 + growth + unread_key_bytes(name, groups),
+            memory: unsaved_memory(bytes, name, groups),
+        }
+    }
+
+    /// The memory that a slot takes.
+    #[inline]
+    pub fn slot_bytes(&self, id: SlotId) -> usize {
+        SLOT_OVERHEAD as usize + self.slots[id.0 as usize].bytes.len()
+    }
+
+    /// How many have a slot pinned.
+    #[inline]
+    pub fn pins(&self, id: SlotId) -> usize {
+        (self.slots[id.0 as usize].pins & !FOLLOWED) as usize
+    }
+
+    /// Whether a slot has changed since the last checkpoint began.
+    pub fn is_dirty(&self, id: SlotId) -> bool {
+        self.slots[id.0 as usize].flags & DIRTY != 0
     }
 
     /// The slots that have changed since the last checkpoint began.
@@ -556,6 +692,7 @@ impl Table {
         if let Some(place) = slot.place() {
             self.decoded.remove(place);
             slot.pins -= 1;
+            self.decoded_bulk -= slot.decoded_bulk();
         }
         self.scratch.clear();
         let key_bytes = slot.bytes.len() - slot.parts().1.len();
@@ -690,6 +827,16 @@ impl Table {
     pub fn sweep(&mut self, commands: usize) -> u64 {
         let is_pressed = self.eviction.over_budget || self.eviction.unheld_over_budget;
         self.move_hand(commands * if is_pressed { 8 } else { 1 })
+    }
+
+    /// Moves it on by a good part of a round, and evicts all that it may on its way. Says how many slots went.
+    pub fn shed(&mut self) -> u64 {
+        self.encode_if(|slot| slot.flags & DIRTY == 0 && slot.decoded_bulk() != 0);
+        let usual = self.eviction;
+        self.eviction.age = 0;
+        let evicted = self.move_hand(self.slots.len() / SHED_DIVISOR + SHED_SLOTS);
+        self.eviction = usual;
+        evicted
     }
 
     /// Moves it on by a heartbeat's share of a round, so that a shard that has fallen quiet gives its memory

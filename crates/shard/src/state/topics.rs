@@ -59,8 +59,10 @@ impl State {
         }
         if has_other_groups {
             let groups = |slot| self.summary.group_count(self.table.key(slot).topic);
-            self.dirty_bytes =
-                self.table.dirty().iter().map(|&slot| self.table.checkpoint_bytes(slot, groups(slot))).sum();
+            self.dirty = Default::default();
+            for &slot in self.table.dirty() {
+                self.dirty += self.table.unsaved_cost(slot, groups(slot));
+            }
         }
         removed
     }

@@ -279,9 +279,8 @@ fn status_does_not_call_a_shard_stopped_whose_new_messages_get_through() {
     simulate(TAILING + STRAINED + SPLITTING + MORE_LASTING + 460_085);
 }
 
-/// A known issue. Two of a shard's three nodes are slow, and the third's disk hangs (journal 4440).
+/// The leader's disk hangs in a lookup that only a query waits for, while the other two nodes are slow.
 #[test]
-#[should_panic(expected = "status hides that it would not serve")]
 fn status_names_a_shard_with_two_slow_nodes_and_a_hung_disk() {
     simulate(TAILING + STRAINED + SPLITTING + MORE_LASTING + 960_220);
 }

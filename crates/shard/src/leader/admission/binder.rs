@@ -26,6 +26,8 @@ use crate::timer::Due;
 const PERIOD: Duration = Duration::from_millis(250);
 /// So many of the latest channels without a handle are remembered, at best.
 const SIGHTINGS: usize = 1_024;
+/// Only a record that is known to be no larger than this gets a handle.
+const MAX_BOUND_BYTES: usize = 2 << 10;
 
 /// A bound name. It is kept beside the others, since a leader compares one for each send.
 #[repr(align(64))]
@@ -84,6 +86,11 @@ impl Binder {
     pub fn note_named_send(&mut self, key: Key, hash: NameHash, cx: &mut LeaderContext) {
         // Nobody is charged for a `Bind`, so there are none while room is rationed.
         if cx.rate_limit.is_in_force() || !self.is_seen_again(hash, cx.now) {
+            return;
+        }
+        // A handle pins its record on every replica, and counts against no subject.
+        let is_large = |slot| cx.state.table.slot_bytes(slot) > MAX_BOUND_BYTES;
+        if cx.view.memory.are_tables_full || cx.state.table.peek(key).is_none_or(is_large) {
             return;
         }
         if self.by_hash.len() == MAX_HANDLES || self.by_hash.contains_key(&(key.topic, hash.0)) {

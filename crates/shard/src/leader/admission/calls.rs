@@ -405,11 +405,13 @@ impl Leading<'_> {
         }
         let topic = if writes_record { self.cx.topic_named(&call.topic) } else { None };
         let for_index = topic.map_or(0, |topic| unread_key_bytes(&call.channel, topic.groups.len()));
+        let topic = topic.map(|it| TopicId(it.id));
         if self.cx.is_log_overloaded() {
             return self.cx.shed(Code::Overloaded);
         }
+        self.parts.rations.admit(reply_to.connection, call, &mut self.cx)?;
         if self.cx.rate_limit.is_in_force() {
-            self.draw_rate_limit(reply_to, call, need, topic.map(|it| TopicId(it.id)), for_index)?;
+            self.draw_rate_limit(reply_to, call, need, topic, for_index)?;
         }
         self.cx.promise(for_index);
         Ok(())
@@ -636,11 +638,15 @@ impl Leading<'_> {
                 let group =
                     || topic.group(&call.group).map(|group| GroupId(group.id)).ok_or(Code::UnknownGroup);
                 let unread_by = list.unread.then(group).transpose()?;
-                Query::Page(PageCall { reply_to, kind: PageKind::list(TopicId(topic.id), unread_by, list)? })
+                Query::Page(PageCall {
+                    reply_to,
+                    charged: 0,
+                    kind: PageKind::list(TopicId(topic.id), unread_by, list)?,
+                })
             }
             call::Kind::Read(read) => {
                 let slot = self.cx.state.table.pin(target(call, kind, &self.cx)?.key);
-                Query::Page(PageCall { reply_to, kind: PageKind::Read(slot, *read) })
+                Query::Page(PageCall { reply_to, charged: 0, kind: PageKind::Read(slot, *read) })
             }
             _ => Query::Inspect(reply_to, self.cx.state.table.pin(target(call, kind, &self.cx)?.key)),
         };

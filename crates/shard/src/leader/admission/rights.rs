@@ -10,6 +10,8 @@ use runnel_proto::name::{DEFAULT, TURNS_INDEX, or_default};
 use runnel_proto::wire::{Call, Cluster, Effects, TopicChange, admin, call, effects};
 use runnel_proto::{Code, Error};
 
+use crate::context::{Pin, WAITING_CALL_BYTES};
+use crate::leader::context::lacks_memory;
 use crate::leader::context::{LeaderContext, too_many_calls};
 
 /// When nodes fail, one may lead all of a client's shards. It takes over this many times a connection's holds.
@@ -160,6 +162,7 @@ pub fn check_room(from: ConnectionId, kind: &call::Kind, cx: &LeaderContext) -> 
     if connection.shared.waiting.get() >= limits.waiting {
         return Err(too_many_calls(limits.waiting));
     }
+    check_memory(from, kind, cx)?;
     let (clients, subject) = (&cx.local.clients, connection.subject);
     match kind {
         call::Kind::Attach(_) if !clients.has_room_to_hold(subject, limits.holds) => {
@@ -172,6 +175,18 @@ pub fn check_room(from: ConnectionId, kind: &call::Kind, cx: &LeaderContext) -> 
         }
         _ => Ok(()),
     }
+}
+
+/// A record's size is not known yet, so a hold or a follow is charged for that once it is loaded.
+fn check_memory(from: ConnectionId, kind: &call::Kind, cx: &LeaderContext) -> Result<(), Error> {
+    use call::Kind::{Admin, Attach, Describe, Follow, Release};
+    let (pin, code) = match kind {
+        Attach(_) => (Pin::New, Code::LimitReached),
+        Follow(_) => (Pin::New, Code::Overloaded),
+        Admin(_) | Describe(_) | Release(_) => return Ok(()),
+        _ => (Pin::Brief, Code::Overloaded),
+    };
+    if cx.has_room_to_pin(from, pin, WAITING_CALL_BYTES as usize) { Ok(()) } else { Err(lacks_memory(code)) }
 }
 
 /// For a call that has to wait although those of its kind usually don't.

@@ -17,6 +17,7 @@ use runnel_proto::wire::{Answer, Cluster, Interrupt, Route, Topic, answer, event
 use runnel_proto::{Code, Error, ShardId, Token};
 
 use crate::context::{Context, Load, Local, NodeEvent, NodeView, Outbox, Quotas, ReadContext};
+use crate::context::{Pin, RECHARGE_BYTES, WAITING_CALL_BYTES};
 use crate::state::State;
 use proposals::Proposals;
 use query::Query;
@@ -162,7 +163,7 @@ impl LeaderContext<'_> {
                 self.local.clients.dismiss(id, too_many_calls(most));
             }
         }
-
+        self.local.clients.count_pinned(id, WAITING_CALL_BYTES);
         self.proposals.wait(query, self.now);
     }
 
@@ -171,6 +172,25 @@ impl LeaderContext<'_> {
             connection.shared.waiting.add(-1);
             connection.shared.attaching.add(-isize::from(is_attach));
         }
+        self.local.clients.count_pinned(id, -WAITING_CALL_BYTES);
+    }
+
+    /// Whether a connection's subject may pin `bytes` more.
+    pub fn has_room_to_pin(&self, id: ConnectionId, pin: Pin, bytes: usize) -> bool {
+        self.local.clients.has_room_to_pin(id, pin, bytes, self.view.config.memory())
+    }
+
+    /// Brings what a hold or a follow is `charged` up to the `bytes` that it now takes. Says whether it may stay.
+    #[inline]
+    pub fn recharge(&mut self, id: ConnectionId, charged: &mut u32, bytes: usize) -> bool {
+        let before = *charged as usize;
+        if before != 0 && bytes.abs_diff(before) <= RECHARGE_BYTES {
+            return true;
+        }
+        let fits = bytes < before || self.has_room_to_pin(id, Pin::Accepted, bytes - before);
+        self.local.clients.count_pinned(id, bytes as isize - before as isize);
+        *charged = bytes as u32;
+        fits
     }
 
     /// Call for each command that is more than upkeep.
@@ -237,6 +257,13 @@ impl LeaderContext<'_> {
         Err(code.into())
     }
 }
+
+#[cold]
+pub fn lacks_memory(code: Code) -> Error {
+    let why = "the node has no more memory for this subject's holds and waiting calls; end some, or give the node more memory";
+    Error::new(code, why)
+}
+
 #[cold]
 pub fn too_many_calls(most: usize) -> Error {
     let why = format!("the connection has {most} calls waiting; await some, or raise --max-waiting-calls");

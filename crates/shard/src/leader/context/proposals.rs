@@ -21,6 +21,8 @@ use crate::state::State;
 
 /// A batch takes no more commands past this size. With the largest command it is still a legal entry.
 const FULL_BYTES: usize = 256 << 10;
+/// Nor past so many that may name a channel. All of an entry's records are in memory together, however large they turn out to be.
+const FULL_COMMANDS: usize = 512;
 /// Only an append of many messages to a channel with a long name can come near this.
 pub const MAX_COMMAND_BYTES: usize = runnel_proto::limits::MAX_LOGGED_APPEND_BYTES;
 const _: () = assert!(FULL_BYTES + FULL_BYTES / 2 + MAX_COMMAND_BYTES <= MAX_ENTRY_BYTES);
@@ -32,6 +34,8 @@ const SPARE_FACTOR: usize = 64;
 
 struct Batch {
     data: Vec<u8>,
+    /// How many of its commands are no rows.
+    commands: usize,
     due: Instant,
     /// By how many milliseconds the true time may have been after the time that one of its messages was given.
     doubt: u64,
@@ -106,12 +110,24 @@ impl Proposals {
         let mut data = std::mem::take(&mut self.spare);
         data.reserve(USUAL_BYTES);
         data.resize(TIME_BYTES, 0);
-        self.open.push_back(Batch { data, due, doubt: 0, leap: 0, doubted_from: 0, queries: Vec::new() });
+        self.open.push_back(Batch {
+            data,
+            commands: 0,
+            due,
+            doubt: 0,
+            leap: 0,
+            doubted_from: 0,
+            queries: Vec::new(),
+        });
     }
 
     #[inline]
     fn open(&mut self, due: Instant) -> &mut Batch {
-        if self.open.back().is_none_or(|batch| batch.data.len() >= FULL_BYTES) {
+        if self
+            .open
+            .back()
+            .is_none_or(|batch| batch.data.len() >= FULL_BYTES || batch.commands >= FULL_COMMANDS)
+        {
             self.begin_batch(due);
         }
         let batch = self.open.back_mut().expect("there is one now");
@@ -138,9 +154,12 @@ impl Proposals {
     /// Adds commands that must be in one entry.
     #[inline]
     pub fn push_together<'a>(&mut self, commands: impl IntoIterator<Item = Command<'a>>, due: Instant) {
-        let data = &mut self.open(due).data;
+        let Batch { data, commands: count, .. } = self.open(due);
         let before = data.len();
-        commands.into_iter().for_each(|command| command.encode(data));
+        for command in commands {
+            *count += usize::from(!matches!(command, Command::Row(..) | Command::AppendRow(..)));
+            command.encode(data);
+        }
         self.bytes += (data.len() - before) as u64;
     }
 
@@ -331,6 +350,11 @@ impl Proposals {
     /// The oldest query, if its entry has been applied and it is otherwise ready.
     pub fn next_query(&mut self, applied: u64, ready: impl FnOnce(&Query) -> bool) -> Option<Query> {
         self.waiting.pop_front_if(|it| it.after_index <= applied && ready(&it.query)).map(|it| it.query)
+    }
+
+    /// The queries that wait for no entry beyond `applied`, in their order.
+    pub fn due_queries(&self, applied: u64) -> impl Iterator<Item = &Query> {
+        self.waiting.iter().take_while(move |it| it.after_index <= applied).map(|it| &it.query)
     }
 
     /// How many queries wait for entries that have been proposed, or for their records.

@@ -155,6 +155,8 @@ const MAX_LISTED: u32 = 256;
 pub struct PageCall {
     pub reply_to: ReplyTo,
     pub kind: PageKind,
+    /// What it counts as in its subject's [pins](crate::context::Pin) while it waits for its turn.
+    pub charged: u32,
 }
 
 #[derive(Debug)]

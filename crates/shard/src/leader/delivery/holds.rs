@@ -42,6 +42,9 @@ const DUE_PER_TICK: usize = 5_000;
 /// Bounds one tick's work if many writers fall silent together.
 const REMINDERS_PER_TICK: usize = 512;
 
+/// What a hold takes beside its slot: itself, its places in its connection's list and ready set, and their spare room.
+const HOLD_BYTES: usize = size_of::<Hold>() + 80;
+
 const NONE: HoldId = HoldId(0);
 
 /// What a hold waits for. Whatever ends the wait wakes the hold, so nothing has to look in on it.
@@ -74,6 +77,8 @@ pub struct Hold {
     place: u32,
     /// Another group's hold on the same channel.
     next: HoldId,
+    /// What it counts as in its subject's [pins](crate::context::Pin).
+    charged: u32,
 }
 
 #[derive(Default)]
@@ -228,6 +233,7 @@ impl Holds {
             group,
             place: list.len() as u32,
             next: table.first_hold(slot),
+            charged: 0,
         };
         let id = HoldId(self.all.insert(hold) as u32 + 1);
         list.push(id);
@@ -246,20 +252,27 @@ impl Holds {
     ) {
         let list = self.by_connection.remove(&connection).unwrap_or_default();
         cx.local.clients.count_holds(connection, -(list.len() as isize));
+        let mut charged = 0;
         for id in list {
-            ended(self.remove(id, &mut cx.state.table), self, cx);
+            let hold = self.remove(id, &mut cx.state.table);
+            charged += hold.charged as isize;
+            ended(hold, self, cx);
         }
+        cx.local.clients.count_pinned(connection, -charged);
     }
 
     /// Ends every hold. In the order of their addresses, this is many times faster than one connection after another.
     pub fn clear(&mut self, cx: &mut LeaderContext) {
         let Holds { all, by_connection, .. } = std::mem::take(self);
-        for (connection, list) in by_connection {
-            cx.local.clients.count_holds(connection, -(list.len() as isize));
-        }
+        let mut charged: Map<ConnectionId, isize> = Map::default();
         for (_, hold) in all.iter() {
+            *charged.entry(hold.connection).or_default() += hold.charged as isize;
             cx.state.table.set_first_hold(hold.slot, NONE);
             cx.state.table.unpin(hold.slot);
+        }
+        for (connection, list) in by_connection {
+            cx.local.clients.count_holds(connection, -(list.len() as isize));
+            cx.local.clients.count_pinned(connection, -charged.get(&connection).unwrap_or(&0));
         }
     }
 
@@ -343,14 +356,40 @@ impl Holds {
 
         let held = record.to_held(cursor);
         cx.answer(reply_to.connection, reply_to.number, answer::Kind::Held(held));
-        self.watch_for_abandonment(id, record, cx);
-        self.wake(id, record, cx);
+        if self.recharge(id, cx) {
+            self.watch_for_abandonment(id, record, cx);
+            self.wake(id, record, cx);
+        }
+    }
+
+    /// Charges a hold for its record as that is now, and ends it if its subject has no memory left. Says whether it goes on.
+    /// A loan always does, since only its deadline gives the channel back to its pool.
+    #[inline]
+    fn recharge(&mut self, id: HoldId, cx: &mut LeaderContext) -> bool {
+        let hold = self.hold_mut(id);
+        let bytes = HOLD_BYTES + cx.state.table.slot_bytes(hold.slot);
+        let goes_on = cx.recharge(hold.connection, &mut hold.charged, bytes) || self.loans.contains(id);
+        if !goes_on {
+            self.end(id, Some(Code::LimitReached), cx);
+        }
+        goes_on
+    }
+
+    /// Call when a channel's record may have grown.
+    #[inline]
+    pub fn recharge_all_on(&mut self, slot: SlotId, cx: &mut LeaderContext) {
+        let mut next = Holds::first(&cx.state.table, slot);
+        while let Some(id) = next {
+            next = self.after(id);
+            self.recharge(id, cx);
+        }
     }
 
     /// Ends a hold, and tells its holder why unless it asked for that.
     pub fn end(&mut self, id: HoldId, why: Option<Code>, cx: &mut LeaderContext) {
         let hold = self.remove(id, &mut cx.state.table);
         cx.local.clients.count_holds(hold.connection, -1);
+        cx.local.clients.count_pinned(hold.connection, -(hold.charged as isize));
         let list =
             self.by_connection.get_mut(&hold.connection).expect("each hold is in its connection's list");
         assert_eq!(list.swap_remove(hold.place as usize), id, "a hold knows its place");

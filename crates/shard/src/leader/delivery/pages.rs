@@ -16,6 +16,7 @@ use runnel_proto::{Code, Error, Position, wire};
 use super::holders::Holders;
 use super::inspect::describe_channel;
 use super::{answer_from_memory, expect_read, not_held, plan_read, sheds_read, start_read, too_late};
+use crate::context::{Pin, WAITING_CALL_BYTES};
 use crate::context::{ReadKind, Turn};
 use crate::leader::context::LeaderContext;
 use crate::leader::context::query::{PageCall, PageKind, page_limit};
@@ -33,10 +34,14 @@ pub struct Pages {
 }
 
 impl Pages {
-    pub fn queue(&mut self, page: PageCall, cx: &mut LeaderContext) {
+    pub fn queue(&mut self, mut page: PageCall, cx: &mut LeaderContext) {
         let ReplyTo { connection, number, .. } = page.reply_to;
         let waiting = self.by_connection.entry(connection).or_default();
-        if waiting.len() < MAX_WAITING {
+        let bytes =
+            WAITING_CALL_BYTES as usize + page.slot().map_or(0, |slot| cx.state.table.slot_bytes(slot));
+        if waiting.len() < MAX_WAITING && cx.has_room_to_pin(connection, Pin::Brief, bytes) {
+            page.charged = bytes as u32;
+            cx.local.clients.count_pinned(connection, bytes as isize);
             waiting.push_back(page);
             cx.local.clients.count_pages(connection, 1);
             cx.local.clients.enqueue(connection, cx.shard, Turn::Page);
@@ -57,6 +62,7 @@ impl Pages {
             pages.shrink_to(2 * pages.len() + 4);
         }
         cx.local.clients.count_pages(connection, -1);
+        cx.local.clients.count_pinned(connection, -(page.charged as isize));
         match page.kind {
             PageKind::List(topic, unread_by, list) => {
                 begin_listing(page.reply_to, topic, unread_by, list, cx)
@@ -74,6 +80,9 @@ impl Pages {
     pub fn end_all_of(&mut self, connection: ConnectionId, cx: &mut LeaderContext) {
         let pages = self.by_connection.remove(&connection).unwrap_or_default();
         cx.local.clients.count_pages(connection, -(pages.len() as isize));
+        cx.local
+            .clients
+            .count_pinned(connection, -pages.iter().map(|page| page.charged as isize).sum::<isize>());
         for slot in pages.iter().filter_map(PageCall::slot) {
             cx.state.table.unpin(slot);
         }

@@ -2,7 +2,7 @@
 //!
 //! New settings take effect without that. But the stats, and the index's list of what each group has to
 //! read, follow only records that are written. So the leader goes through the topic once, at its leisure.
-//! That can make the index many times larger, so it waits while the disks are nearly full. Until it ends, a new
+//! That can make the index many times larger, so it waits while the disks are nearly full or checkpoints are behind. Until it ends, a new
 //! group's listings and pools go through all of the topic's records.
 //!
 //! Afterwards no living channel is in an era from before the recount, so a topic that has many can forget those.
@@ -23,6 +23,8 @@ use crate::timer::Due;
 
 /// A node looks at 20,000 records a second at most.
 const PER_TICK: usize = 500;
+/// A recount waits while its shard has more lookups than this, so that its own hold up no message for long.
+const MAX_LOOKUPS: usize = 256;
 /// Taking a record through so many eras of its topic's settings costs about as much as writing it again.
 const ERAS_PER_RECORD: usize = 16;
 /// With more eras than this in some shard, a topic takes no change that would leave another until its recount has ended.
@@ -79,7 +81,10 @@ impl Recounts {
         self.begin_recounts(cx);
         let sharers = self.present.iter().filter(|it| !it.sweep.is_over()).count();
         for Recount { topic, sweep, unsaved, .. } in &mut self.present {
-            if !sweep.is_over() && cx.view.load == Load::Normal && !cx.rate_limit.is_in_force() {
+            let is_strained = cx.view.load != Load::Normal
+                || cx.view.memory.is_unsaved_short
+                || cx.state.table.unloaded() > MAX_LOOKUPS;
+            if !sweep.is_over() && !is_strained && !cx.rate_limit.is_in_force() {
                 let count = records_per_tick(*topic, cx).div_ceil(sharers);
                 if unsaved.is_empty() {
                     sweep.ask(count, cx);

@@ -76,6 +76,7 @@ impl Replica {
         self.lead(|mut leading| leading.tick());
         self.shard.advance(&mut self.fixture.context(), &mut self.log);
         self.shard.finish(&mut self.fixture.context());
+        while self.shard.look_up(usize::MAX, &mut self.fixture.context()) > 0 {}
         self.shard.synced(Address(u64::MAX));
         self.fixture.local.jobs.synced(Address(u64::MAX));
         self.fixture.local.clients.admit_resumed(Duration::ZERO, self.fixture.now);
@@ -89,7 +90,7 @@ impl Replica {
         while let Some(job) = self.fixture.local.jobs.poll() {
             match job {
                 // The index is empty, and so are the records in a request.
-                Job::Load(_, wanted) => self.shard.state.loaded(&wanted).unwrap(),
+                Job::Load(_, wanted) => self.shard.loaded(&wanted, self.fixture.now).unwrap(),
                 Job::Read(id, read) => {
                     let messages = self.log.read(&read);
                     self.lead(|mut leading| assert!(leading.read_done(id, Ok(messages)).is_none()));

@@ -28,7 +28,7 @@ const CHECKED: &str = "an entry is checked when it is prepared";
 const MISROUTED: &str = "`apply_commands` gives each function only its own group of commands";
 
 impl State {
-    /// Applies the next entry, if it is committed and its records have been loaded. Gives its change
+    /// Applies the next entry, if it is committed, its records have been loaded and memory allows. Gives its change
     /// of members, if it is one.
     pub fn apply_next(&mut self, committed: u64, observer: &mut impl Observer) -> Option<Option<Membership>> {
         if self.pending.front()?.header.index <= committed {
@@ -37,6 +37,7 @@ impl State {
         if self.unreadable.is_some()
             || self.is_placeholder
             || self.is_copying()
+            || self.is_at_memory_limit()
             || !self.handles.are_loaded(&self.table)
         {
             return None;
@@ -238,8 +239,8 @@ impl State {
             self.unsaved_parts.stats_changed(eras);
         }
         let groups = self.summary.group_count(topic);
-        self.dirty_bytes -= self.table.checkpoint_bytes(slot, groups);
+        self.dirty -= self.table.unsaved_cost(slot, groups);
         self.table.put_as(form, slot, record);
-        self.dirty_bytes += self.table.checkpoint_bytes(slot, groups);
+        self.dirty += self.table.unsaved_cost(slot, groups);
     }
 }

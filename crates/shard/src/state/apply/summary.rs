@@ -44,7 +44,7 @@ impl State {
             Command::Topics(bytes) => {
                 let removed = self.replace_topics(Cluster::decode(bytes).expect("a leader encoded it"));
                 // The next checkpoint writes those that have changed, which may be all.
-                self.dirty_bytes += bytes.len() as u64;
+                self.dirty.disk += bytes.len() as u64;
                 observer.topics_changed(self, &removed);
             }
             Command::TopicsDiff(bytes) => {

@@ -28,10 +28,10 @@ use runnel_proto::{Code, Error, Position, Token, wire};
 
 use super::{Fetch, Fetched, Next, Reader, fetch, take_read, too_late};
 use crate::context::Turn;
-use crate::leader::context::LeaderContext;
 use crate::leader::context::query::Query;
 use crate::leader::context::reply_to::{FollowId, ReplyTo};
 use crate::leader::context::timer_queue::Timer;
+use crate::leader::context::{LeaderContext, lacks_memory};
 use crate::state::{SlotId, Subject};
 use crate::timer::Due;
 use parking::{Concern, Parking, Spot};
@@ -44,6 +44,9 @@ const MAX_PARKED_FOR_LEASES: usize = 256;
 
 /// A follow that goes on shares its connection's turns with holds, so it reads little more than they do.
 const TURN_BYTES: u32 = 256 << 10;
+
+/// What a follow takes beside its slot: itself in a half-full tree, and its places where it is parked.
+const FOLLOW_BYTES: usize = 2 * size_of::<Follow>() + 192;
 
 struct Follow {
     reply_to: ReplyTo,
@@ -58,6 +61,8 @@ struct Follow {
     /// There was no room to renew the channel's ttl, so the follow is refused if the channel turns out to have one.
     is_touch_skipped: bool,
     wait: Wait,
+    /// What it counts as in its subject's [pins](crate::context::Pin).
+    charged: u32,
 }
 
 /// What a follow waits for.
@@ -134,7 +139,9 @@ impl Follows {
             renewals: 0,
             is_touch_skipped,
             wait: Wait::Job,
+            charged: (FOLLOW_BYTES + key.name.len()) as u32,
         };
+        cx.local.clients.count_pinned(reply_to.connection, follow.charged as isize);
         self.all.insert(id, follow);
         if asked.window != 0 {
             self.standing.insert((reply_to.connection, reply_to.number), id);
@@ -156,6 +163,11 @@ impl Follows {
         let (time, now) = (cx.time(), cx.now);
         let Some(follow) = self.all.get_mut(&id) else { return };
         let Follow { slot, deadline, current_at, .. } = *follow;
+        // The follows of one channel share its record. One more pin may be that of this follow's query.
+        let share = cx.state.table.slot_bytes(slot) / (cx.state.table.pins(slot) - 1).max(1);
+        if !cx.recharge(id.connection, &mut follow.charged, FOLLOW_BYTES + share) {
+            return self.refuse(id, lacks_memory(Code::Overloaded), cx);
+        }
         let record = cx.state.record(slot);
         if std::mem::take(&mut follow.is_touch_skipped) && record.exists() && record.ttl().is_some() {
             let refusal = cx.refuse_without_headroom();
@@ -342,6 +354,7 @@ impl Follows {
         }
         table.unpin(follow.slot);
         cx.local.clients.count_follows(id.connection, -1);
+        cx.local.clients.count_pinned(id.connection, -(follow.charged as isize));
         follow.reply_to
     }
 
