@@ -14,15 +14,21 @@
 const LARGE_RECORD_BYTES: u64 = 64 << 10;
 /// More lookups at once would only lengthen the disk's queue.
 const MAX_LOOKUPS: u64 = 16 << 10;
+/// Further memory is only for what is pinned. Larger checkpoints and backlogs would take too long.
+const MAX_WORKING_BYTES: u64 = 16 << 30;
 
 /// The parts of a node's memory, which has so many bytes.
 #[derive(Clone, Copy, Debug)]
 pub struct MemoryBudget(pub u64);
 
 impl MemoryBudget {
+    fn working(self) -> u64 {
+        self.0.min(MAX_WORKING_BYTES)
+    }
+
     /// For changed records, with the copies and the keys that checkpoints make of them.
     pub fn unsaved(self) -> u64 {
-        self.0 / 16 * 3
+        self.working() / 16 * 3
     }
 
     /// A checkpoint is due once the changes since the last one take this much.
@@ -47,7 +53,7 @@ impl MemoryBudget {
 
     /// By how much the channel tables may pass the cache's size, or what is pinned if that is more.
     pub fn table_slack(self) -> u64 {
-        self.0 / 8
+        self.working() / 8
     }
 
     /// How many records the index may be reading at once.
@@ -57,7 +63,7 @@ impl MemoryBudget {
 
     /// For the entries that followers have yet to apply.
     pub fn followers_backlog(self) -> u64 {
-        self.0 / 16
+        self.working() / 16
     }
 
     /// The most log that should lie between two checkpoints, eight times which a restart may have to keep in memory.

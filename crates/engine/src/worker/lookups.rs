@@ -2,7 +2,7 @@
 //!
 //! Shards take turns, a job each, while the worker has few enough lookups under way and room in its tables. Without room, it loads
 //! only what can be used and let go at once: the records of the first queries, and those of one entry of one shard. If several shards
-//! each had half of an entry's records, none could go on.
+//! each had half of an entry's records, none could go on. One further job in each tick keeps pools and upkeep going.
 
 use std::collections::{BTreeSet, VecDeque};
 
@@ -36,6 +36,8 @@ pub(super) struct Lookups {
     /// How many bytes of records may be loaded until the next tick.
     room: u64,
     overdraft: Option<Overdraft>,
+    /// Whether the one job of this tick that is for a leader's pools and upkeep has yet to begin.
+    has_spare_job: bool,
 }
 
 impl Lookups {
@@ -105,6 +107,10 @@ impl Lookups {
                     self.overdraft = Some(Overdraft { shard, applied_index: replica.state.summary.index });
                 }
             }
+            if self.has_spare_job && replica.leader().is_some() && !replica.has_entries_to_apply(cx.read()) {
+                let asked = replica.look_up(self.free(), cx);
+                (self.under_way, self.has_spare_job) = (self.under_way + asked, asked == 0);
+            }
             match self.under_way == before {
                 true => self.waiting.push_back(shard),
                 false => served.push(shard),
@@ -121,6 +127,7 @@ impl Worker {
         let advancing = self.shards.iter().filter(|replica| !replica.state.lookups.hang(now));
         self.lookups.under_way = advancing.map(|replica| replica.state.table.asked()).sum();
         (self.lookups.most, self.lookups.room) = (most.max(MIN_LOOKUPS), room);
+        self.lookups.has_spare_job = true;
     }
 
     /// Starts all the lookups that may begin now.

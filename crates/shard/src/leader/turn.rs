@@ -58,7 +58,7 @@ impl Leading<'_> {
 
     /// Call after applying. `unanimous` says whether every member has confirmed an entry of this term.
     pub fn applied(&mut self, unanimous: impl FnOnce() -> bool) {
-        self.parts.rations.review(&mut self.cx);
+        self.parts.rations.review(&self.cx);
         if !self.cx.term.has_caught_up(self.cx.state.summary.index) {
             return;
         }
@@ -96,7 +96,6 @@ impl Leading<'_> {
             self.cx.local.clients.send(connection, event::Kind::Closed(successor));
         }
         self.parts.follows.release_channels(&mut self.cx);
-        self.parts.rations.release_channels(&mut self.cx);
         self.parts.restamps.drop_restamp(&mut self.cx);
         self.parts.discounts.release_channels(&mut self.cx);
         self.parts.archiving.release_channels(&mut self.cx);

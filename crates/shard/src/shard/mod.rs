@@ -230,7 +230,7 @@ impl Shard {
         let is_stalled = self.state.pending_bytes() > cx.view.config.backlog_bytes
             && self.state.summary.index < self.consensus.committed()
             || cx.view.memory.is_backlog_full
-                && self.state.is_far_behind()
+                && self.state.pending_bytes() > 2 * APPLY_BATCH_BYTES
                 && self.has_entries_to_apply(cx.read());
         let candidate_end = LogEnd { term: message.log_term, index: message.index };
         match kind {

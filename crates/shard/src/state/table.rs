@@ -513,6 +513,11 @@ impl Table {
         self.slots[id.0 as usize].flags & LOADING == 0
     }
 
+    /// Whether a slot waits for the index. It need not be pinned, but may then be another channel's by now.
+    pub fn is_loading(&self, id: SlotId) -> bool {
+        self.slots.get(id.0 as usize).is_some_and(|slot| slot.flags & LOADING != 0)
+    }
+
     /// Whether a name has a slot, even one that is still loading.
     pub fn contains(&self, key: Key) -> bool {
         self.find(key, self.hash(key)).is_some()

@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use runnel_client::protocol::Operation;
-use runnel_client::wire::{Payer, Quota};
+use runnel_client::protocol::{Channel, Operation};
+use runnel_client::wire::{Append, Form, Payer, Quota};
 use runnel_client::{Code, TopicChange};
 use runnel_sim::{ClientId, Setup, Subject, Ticket, World};
 
@@ -39,6 +39,37 @@ fn set_quota(world: &mut World, client: ClientId, change: TopicChange) {
 
 fn six_shards(seed: u64) -> Setup {
     Setup { shards: 6, max_workers: 3, config: with_short_memory(seed).config, ..Setup::plain(5, seed) }
+}
+
+#[test]
+fn a_subject_with_a_rate_cannot_fill_the_log_with_appends_that_store_no_message() {
+    let stale = Append { order: vec![b'a'; 250].into(), ..Append::default() };
+    let close = Append { form: Some(Form { closed: true, ..Form::default() }), ..stale.clone() };
+    for append in [stale, close] {
+        play_so_often(
+            1,
+            |seed| Setup::plain(3, seed),
+            |world, client| {
+                let topic = TopicChange { name: "feeds".into(), ..TopicChange::default() };
+                world.ask(client, Operation::CreateTopic(topic)).unwrap();
+                let quota = Some(Quota { messages_per_second: 20, ..Quota::default() });
+                let payer = Payer { subject: ALICE, quota, name: "alice".into(), skips_rates: false };
+                let channels =
+                    Vec::from_iter((0..100).map(|number| Subject::new("feeds", &format!("{number:0250}"))));
+                let append_to_each = |world: &mut World, payer: &Payer| {
+                    let operation =
+                        |it: Channel| Operation::Append(it.on_behalf_of(payer), Box::new(append.clone()));
+                    let calls =
+                        Vec::from_iter(channels.iter().map(|it| world.call(client, it, None, operation)));
+                    let outcomes = Vec::from_iter(calls.into_iter().map(|call| world.outcome(call)));
+                    outcomes.into_iter().find_map(Result::err).map(|failure| failure.code())
+                };
+                assert_eq!(append_to_each(world, &Payer { subject: BOB, ..Payer::default() }), None);
+                let refusal = (0..200).find_map(|hundreds| Some((hundreds, append_to_each(world, &payer)?)));
+                assert!(matches!(refusal, Some((50.., Code::QuotaExceeded))), "{refusal:?}");
+            },
+        );
+    }
 }
 
 #[test]

@@ -6,7 +6,7 @@
 //! - `tabs` spares the workers the lock.
 //! - `stored` has what subjects have stored, which is counted from the channels' records.
 //! - `http` has the HTTP server's requests and live reads.
-//! - `pace` slows appends of very many tiny messages.
+//! - `pace` slows appends of very many tiny messages, and those that store none.
 //!
 //! [`runnel_cluster::quotas`] adds up the nodes' ledgers. A rate is kept as the moment at which the quota will have allowed
 //! all that has been spent, which is the generic cell rate algorithm.
@@ -52,6 +52,7 @@ const REFUSAL_LINGERS: Duration = Duration::from_secs(10);
 pub struct Ledger {
     pub stored: stored::StoredBytes,
     pub appends: pace::AppendPace,
+    pub empty_appends: pace::AppendPace,
     /// How often a quota has refused something.
     pub refusals: u64,
     accounts: Map<Meter, Account>,
@@ -239,6 +240,7 @@ impl Ledger {
             self.unreported.retain(|limit| self.accounts.contains_key(&limit.meter));
             self.warned_at.retain(|_, at| now < *at + WARNING_GAP);
             self.appends.sweep(now);
+            self.empty_appends.sweep(now);
             if !is_disk_short {
                 self.notes = Map::default();
             }

@@ -14,7 +14,7 @@ use runnel_proto::{Code, Error, Position, limits, wire};
 
 use super::binder::Binder;
 use super::forecasts::{Forecast, wrong_forecast};
-use super::intake::{check_intake, is_metered, pace_append};
+use super::intake::{check_intake, is_metered, pace_append, pace_empty_append};
 use super::target::{Target, topic_of_channel};
 use crate::leader::context::LeaderContext;
 use crate::leader::context::proposals::MAX_COMMAND_BYTES;
@@ -116,6 +116,9 @@ impl Leading<'_> {
         append: &wire::Append,
         unpaid: Option<Code>,
     ) -> Result<(), Error> {
+        if unpaid.is_some() || append.messages.is_empty() {
+            pace_empty_append(reply_to.connection, call, append, &mut self.cx)?;
+        }
         let may_be_row = unpaid.is_none() && Append::fits_row(append) && Binder::is_allowed(&self.cx);
         let hash = may_be_row.then(|| NameHash::of(target.key.name));
         let handle = hash.and_then(|hash| self.parts.binder.handle_of(target.key, hash));

@@ -99,6 +99,38 @@ pub fn pace_append(
     result.inspect_err(|error| warn(from, &payer, error, cx))
 }
 
+/// Call for an append that is about to be logged, and will store no message. A quota of rates leaves room for many of those, since a
+/// repeat, a heartbeat or a close must pass at the quota, but not for so many that they could fill the shard's log.
+pub fn pace_empty_append(
+    from: ConnectionId,
+    call: &Call,
+    append: &wire::Append,
+    cx: &mut LeaderContext,
+) -> Result<(), Error> {
+    let Some((payer, _)) = payer(&cx.local.clients, from, call).filter(|(it, _)| !it.skips_rates) else {
+        return Ok(());
+    };
+    let (of_token, of_topic) =
+        (payer.quota.unwrap_or_default(), cx.topic_named(&call.topic).map(Topic::quota).unwrap_or_default());
+    let rate = |of: fn(wire::Quota) -> u64| if of(of_token) == 0 { of(of_topic) } else { of(of_token) };
+    let quota = wire::Quota {
+        messages_per_second: rate(|it| it.messages_per_second),
+        bytes_per_second: rate(|it| it.bytes_per_second),
+        ..wire::Quota::default()
+    };
+    if quota == wire::Quota::default() {
+        return Ok(());
+    }
+    let bytes = UPLOAD_BYTES + (call.channel.len() + append.encoded_len()) as u64;
+    let result = cx.quotas.subjects.ledger.lock().empty_appends.admit_empty(
+        SubjectId(payer.subject),
+        bytes,
+        quota,
+        cx.now,
+    );
+    result.inspect_err(|error| warn(from, &payer, error, cx))
+}
+
 /// Counts a call that is about to be logged against its subject's quotas and share of the disks. Beyond that share,
 /// messages are refused here. Whether any other call would make a record is known only when it is applied.
 #[inline]

@@ -11,6 +11,7 @@ use std::time::Duration;
 
 use prost::Message;
 use runnel_model::channel::Key;
+use runnel_model::config::HEARTBEAT;
 use runnel_model::ids::{ConnectionId, Map, SubjectId, TopicId};
 use runnel_model::time::Instant;
 use runnel_proto::limits::MAX_NAME_BYTES;
@@ -101,9 +102,10 @@ impl Pace {
 #[derive(Default)]
 pub struct Rations {
     pace: Pace,
-    /// The counted lookups, the oldest first. Each has its slot pinned.
+    /// The counted lookups, the oldest first. Their slots are not pinned, or one that waits would keep all later records in memory.
     lookups: VecDeque<(SlotId, Claimant)>,
     lookups_of: Map<Claimant, usize>,
+    swept_at: Instant,
     /// How many calls have passed uncounted in the step at that time. Their lookups begin only when the step ends.
     uncounted: (Instant, usize),
     /// The memory for unsaved changes that calls have been let use since `ration_began`.
@@ -175,7 +177,9 @@ impl Rations {
         }
         // Calls to a name that is being looked up already add no lookup.
         if slot.is_none() && !cx.state.table.contains(key) {
-            self.lookups.push_back((cx.state.table.pin(key), claimant));
+            let slot = cx.state.table.pin(key);
+            cx.state.table.unpin(slot);
+            self.lookups.push_back((slot, claimant));
             *self.lookups_of.entry(claimant).or_default() += 1;
         }
         Ok(())
@@ -212,24 +216,32 @@ impl Rations {
 
     /// Stops counting the lookups that have been answered. Call it in each of the shard's turns.
     #[inline]
-    pub fn review(&mut self, cx: &mut LeaderContext) {
-        let table = &mut cx.state.table;
+    pub fn review(&mut self, cx: &LeaderContext) {
+        let table = &cx.state.table;
         self.pace.observe(table.unloaded(), table.answered(), cx.now);
-        while let Some((slot, claimant)) = self.lookups.pop_front_if(|(slot, _)| table.is_loaded(*slot)) {
-            table.unpin(slot);
+        if self.lookups.is_empty() {
+            return;
+        }
+        let mut is_answered = |&mut (slot, claimant): &mut (SlotId, Claimant)| {
+            if table.is_loading(slot) {
+                return false;
+            }
             let count = self.lookups_of.get_mut(&claimant).expect("it was counted when it was queued");
             *count -= 1;
             if *count == 0 {
                 self.lookups_of.remove(&claimant);
             }
-            if self.lookups.is_empty() {
-                self.lookups.shrink_to(SHARD_LOOKUPS);
-            }
+            true
+        };
+        while self.lookups.pop_front_if(&mut is_answered).is_some() {}
+        // The next entry's records may have been loaded out of their turn.
+        if cx.now >= self.swept_at + HEARTBEAT {
+            self.lookups.retain_mut(|lookup| !is_answered(lookup));
+            self.swept_at = cx.now;
         }
-    }
-
-    pub fn release_channels(&mut self, cx: &mut LeaderContext) {
-        std::mem::take(self).lookups.into_iter().for_each(|(slot, _)| cx.state.table.unpin(slot));
+        if self.lookups.is_empty() {
+            self.lookups.shrink_to(SHARD_LOOKUPS);
+        }
     }
 }
 
