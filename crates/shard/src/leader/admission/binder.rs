@@ -26,8 +26,10 @@ use crate::timer::Due;
 const PERIOD: Duration = Duration::from_millis(250);
 /// So many of the latest channels without a handle are remembered, at best.
 const SIGHTINGS: usize = 1_024;
-/// Only a record that is known to be no larger than this gets a handle.
+/// No record that is larger than this gets a handle.
 const MAX_BOUND_BYTES: usize = 2 << 10;
+/// In each period, so many channels may get one although their records have not been loaded.
+const MAX_BLIND_BINDS: usize = 32;
 
 /// A bound name. It is kept beside the others, since a leader compares one for each send.
 #[repr(align(64))]
@@ -54,6 +56,9 @@ pub struct Binder {
     has_inherited: bool,
     next_part: u8,
     unbinds_at: Instant,
+    /// How many channels have asked for a handle since then, while their records were not in memory.
+    blind_binds: usize,
+    blind_since: Instant,
 }
 
 impl Binder {
@@ -82,18 +87,31 @@ impl Binder {
         self.names[usize::from(handle.0)].0[..] == *name
     }
 
+    /// A handle pins its record on every replica, and counts against no subject.
+    fn may_pin(&mut self, key: Key, cx: &LeaderContext) -> bool {
+        if cx.view.memory.are_tables_full {
+            return false;
+        }
+        if let Some(slot) = cx.state.table.peek(key) {
+            return cx.state.table.slot_bytes(slot) <= MAX_BOUND_BYTES;
+        }
+        if cx.now >= self.blind_since + PERIOD {
+            (self.blind_binds, self.blind_since) = (0, cx.now);
+        }
+        self.blind_binds += 1;
+        self.blind_binds <= MAX_BLIND_BINDS
+    }
+
     /// Call when a send, or an append that fits a row, has been logged under its channel's name.
     pub fn note_named_send(&mut self, key: Key, hash: NameHash, cx: &mut LeaderContext) {
         // Nobody is charged for a `Bind`, so there are none while room is rationed.
         if cx.rate_limit.is_in_force() || !self.is_seen_again(hash, cx.now) {
             return;
         }
-        // A handle pins its record on every replica, and counts against no subject.
-        let is_large = |slot| cx.state.table.slot_bytes(slot) > MAX_BOUND_BYTES;
-        if cx.view.memory.are_tables_full || cx.state.table.peek(key).is_none_or(is_large) {
-            return;
-        }
-        if self.by_hash.len() == MAX_HANDLES || self.by_hash.contains_key(&(key.topic, hash.0)) {
+        if self.by_hash.len() == MAX_HANDLES
+            || self.by_hash.contains_key(&(key.topic, hash.0))
+            || !self.may_pin(key, cx)
+        {
             return;
         }
         let handle = self.free.pop().unwrap_or_else(|| {
