@@ -18,6 +18,9 @@ const MAX_VERDICT_BYTES: usize = 256 << 10;
 /// Their size is added up each time their number reaches a multiple of this.
 const VERDICTS_PER_CHECK: usize = 64;
 
+/// Leaders take a dead channel's name out of the handles and the verdicts within so many milliseconds of the log's time.
+pub const DEAD_NAMES_LINGER: u64 = 10_000;
+
 /// A shard's state as of one entry of its log, less its channels and its sessions' outcomes.
 #[derive(Clone, PartialEq, prost::Message)]
 pub struct Summary {
@@ -186,6 +189,12 @@ pub struct Verdict {
     pub is_doubtful: bool,
 }
 
+impl Verdict {
+    pub fn key(&self) -> Key<'_> {
+        Key { topic: TopicId(self.topic), name: &self.channel }
+    }
+}
+
 /// What has become of some messages, as far as can be told without their channels' records.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Fate {
@@ -236,6 +245,12 @@ impl Summary {
             verdicts: Vec::new(),
             ..*self
         }
+    }
+
+    /// A copy of this checkpoint has nothing that died before this time.
+    pub fn deaths_from(&self) -> LogTime {
+        let has_names = !self.handles.is_empty() || !self.verdicts.is_empty();
+        self.time.saturating_sub(if has_names { DEAD_NAMES_LINGER } else { 0 })
     }
 
     /// Whether no split has given a hash to another shard. Only the cluster's description has the founding ranges.

@@ -1,6 +1,7 @@
 //! The node's part in erasure. The store does the work, and `docs/operate/erasure.md` describes the whole.
 //!
-//! 1. When a [cutoff](runnel_proto::wire::Cluster::erasure_cutoff) passes, every quiet leader logs the time.
+//! 1. When a [cutoff](runnel_proto::wire::Cluster::erasure_cutoff) passes, every quiet leader logs the time, and every other
+//!    unbinds its handles.
 //! 2. Once all of this node's replicas have applied that far, they know of every earlier death. From then on each
 //!    checkpoint carries the cutoff to the store, in an [`ErasureOrder`].
 //! 3. The store reports its progress. While it waits for something, the node takes further checkpoints.
@@ -109,11 +110,13 @@ impl Node {
             && report.accepted_cutoff.max(report.passed_cutoff) > clock.latest(self.now) + CLOCK_ERROR
     }
 
-    /// A shard whose replica here may not know of every death before `cutoff`. The control group has no channels.
+    /// A shard whose replica here may not know of every death before `cutoff`, or still has a handle from before then.
+    /// The control group has no channels.
     fn shard_behind(&self, cutoff: LogTime) -> Option<ShardId> {
         let mut replicas = self.workers.shards().filter(|it| it.shard != ShardId::CONTROL);
         let time = |state: &State| state.offspring.first().map_or(&state.summary, |it| &it.summary).time;
-        replicas.find(|it| time(&it.state) < cutoff && !it.is_empty()).map(|it| it.shard)
+        let is_behind = |state: &State| time(state) < cutoff || state.has_handle_from_before(cutoff);
+        replicas.find(|it| is_behind(&it.state) && !it.is_empty()).map(|it| it.shard)
     }
 
     fn erasure_order(&self) -> ErasureOrder {

@@ -151,7 +151,7 @@ fn activity(erasure: &ErasureStatus) -> String {
         }
         (Obstacle::Damage, _) => "waits for damaged messages to be repaired".into(),
         (Obstacle::Bucket, _) => BUCKET.into(),
-        (Obstacle::DeadWorker, _) => "waits for a dead worker's session to be forgotten".into(),
+        (Obstacle::DeadWorker, _) => "waits for a leader to forget a worker's death in a channel that has expired".into(),
         (Obstacle::Log, _) | (_, Stage::EndingLog | Stage::Spares) => "waits for a checkpoint".into(),
         (_, Stage::Idle) => "has not begun".into(),
         (_, Stage::Records) => format!("is looking for dead channels: {}%", 100 * done / total.max(&1)),

@@ -31,6 +31,7 @@ use super::upkeep::recount::Recounts;
 use super::upkeep::restamp::Restamps;
 use super::upkeep::stored_count::StoredCount;
 use super::upkeep::topics::Topics;
+use super::upkeep::verdicts::VerdictReview;
 use crate::state::{HoldId, SlotId};
 
 /// A query that may not be answered yet, although the log has reached it.
@@ -58,6 +59,7 @@ pub struct Parts {
     pub stored_count: StoredCount,
     pub discounts: Discounts,
     pub archiving: Archiving,
+    pub verdicts: VerdictReview,
     pub deaths: DeathCount,
     pub forecasts: Forecasts,
     pub deferred: DeferredCalls,
@@ -79,6 +81,7 @@ impl Parts {
             stored_count: StoredCount::default(),
             discounts: Discounts::default(),
             archiving: Archiving::default(),
+            verdicts: VerdictReview::default(),
             departures: Departures::default(),
             recounts: Recounts::default(),
             leaps: Leaps::default(),

@@ -67,6 +67,7 @@ impl Standing<'_> {
             Timer::DeadWorkers if parts.holds.loans().stragglers.has_recent() => Due::urgent_if(true),
             Timer::DeadWorkers => parts.departures.deaths_due(),
             Timer::ReturnedWorkers => parts.departures.returns_due(),
+            Timer::Verdicts => parts.verdicts.due(&state.summary),
             Timer::Acquittals => parts.departures.acquittals_due(),
             Timer::UnreadSweep => Due::urgent_if(parts.invitations.is_sweeping()),
             Timer::Pools => parts.pools.due(),
@@ -162,6 +163,7 @@ impl Leading<'_> {
             Timer::Loans => self.recall_overruns(),
             Timer::DeadWorkers => self.judge_dead_workers(),
             Timer::ReturnedWorkers => parts.departures.acquit_those_heard_again(&parts.bindings, cx),
+            Timer::Verdicts => parts.verdicts.tick(&mut parts.departures, cx),
             Timer::Acquittals => parts.departures.log_acquittals(cx),
             Timer::UnreadSweep => parts.invitations.ask_for_unread(cx),
             Timer::Pools => {
@@ -180,13 +182,14 @@ impl Leading<'_> {
         }
     }
 
-    /// A node erases what died before a cutoff only once each of its shards has logged a later time.
+    /// A node erases what died before a cutoff only once each of its shards has logged a later time, and has no earlier handle.
     fn pass_erasure_cutoff(&mut self) {
         let cx = &mut self.cx;
         let cutoff = cx.view.cluster.latest_erasure_cutoff(cx.view.clock.confirmed(cx.now));
         if cx.shard != ShardId::CONTROL && cx.state.summary.time < cutoff && cx.state.pending_entries() == 0 {
             cx.proposals.hurry(cx.now);
         }
+        self.parts.binder.pass_cutoff(cutoff, cx);
     }
 
     fn review_sessions(&mut self) {

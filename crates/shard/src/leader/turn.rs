@@ -64,6 +64,7 @@ impl Leading<'_> {
         if !self.cx.term.is_announced() {
             self.cx.term.announce();
             self.parts.leaps.review(&mut self.cx);
+            self.parts.binder.unbind_inherited(&mut self.cx);
             self.parts.restamps.note_unsplit_topics(&mut self.cx);
             self.parts.bindings.note_announcement(self.cx.now);
             self.cx.local.clients.broadcast(&event::Kind::Route(self.cx.route()));
@@ -97,6 +98,7 @@ impl Leading<'_> {
         self.parts.follows.release_channels(&mut self.cx);
         self.parts.restamps.drop_restamp(&mut self.cx);
         self.parts.discounts.release_channels(&mut self.cx);
+        self.parts.verdicts.release_channels(&mut self.cx);
         self.parts.archiving.release_channels(&mut self.cx);
         self.cx.reads.cancel_all(self.cx.local);
         assert_eq!(self.parts.follows.len(), 0, "a follow ends with its connection's binding");

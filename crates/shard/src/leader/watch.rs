@@ -122,6 +122,7 @@ impl Leading<'_> {
     fn death_counted(&mut self, subject: Subject) {
         let (Parts { departures, bindings, pools, holds, .. }, cx) = (&mut *self.parts, &mut self.cx);
         cx.local.counters.abandoned_loans += 1;
+        cx.timers.arm(Timer::Verdicts);
         departures.note_verdict(&cx.state.summary.verdicts);
         if let Some(verdict) = cx.state.summary.verdicts.last() {
             let job = Job::new(cx.state.table.key(subject.slot), GroupId(verdict.group), verdict.message);

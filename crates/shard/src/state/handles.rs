@@ -6,7 +6,7 @@
 
 use runnel_model::channel::Key;
 use runnel_model::handles::{Handle, PARTS, decode_bindings, encode_binding};
-use runnel_model::ids::TopicId;
+use runnel_model::ids::{LogTime, TopicId};
 
 use super::decoded::Place;
 use super::{SlotId, State, Table};
@@ -30,6 +30,8 @@ pub(super) struct Handles {
     all: Vec<Option<Bound>>,
     /// Those of a checkpoint whose records may not have been loaded yet.
     loading: Vec<SlotId>,
+    /// For each part, when the first of its handles was bound.
+    bound_at: [Option<LogTime>; PARTS as usize],
     bytes: u64,
 }
 
@@ -51,7 +53,8 @@ impl Handles {
     }
 
     /// Takes the place of whatever the handle stood for.
-    pub fn bind(&mut self, handle: Handle, slot: SlotId, table: &mut Table) {
+    pub fn bind(&mut self, handle: Handle, slot: SlotId, time: LogTime, table: &mut Table) {
+        self.bound_at[usize::from(handle.part())].get_or_insert(time);
         table.pin_again(slot);
         let at = usize::from(handle.0);
         self.all.resize(self.all.len().max(at + 1), None);
@@ -62,6 +65,7 @@ impl Handles {
     }
 
     pub fn unbind(&mut self, part: u8, table: &mut Table) {
+        self.bound_at[usize::from(part)] = None;
         (part.into()..self.all.len()).step_by(PARTS.into()).for_each(|at| self.unbind_at(at, table));
         if self.bytes == 0 {
             self.all = Vec::new();
@@ -108,12 +112,19 @@ impl State {
         if self.summary.handles.is_empty() {
             return;
         }
+        let bound_at = self.summary.deaths_from();
         for (handle, key) in decode_bindings(&std::mem::take(&mut self.summary.handles)).expect(CHECKED) {
             let slot = self.table.pin(key);
-            self.handles.bind(handle, slot, &mut self.table);
+            self.handles.bind(handle, slot, bound_at, &mut self.table);
             self.handles.loading.push(slot);
             self.table.unpin(slot);
         }
+    }
+
+    /// Whether a handle may have been bound before `time`, and so may stand for a name that died before then.
+    pub fn has_handle_from_before(&self, time: LogTime) -> bool {
+        let restored = (!self.summary.handles.is_empty()).then(|| self.summary.deaths_from());
+        self.handles.bound_at.iter().flatten().chain(&restored).any(|&bound_at| bound_at < time)
     }
 
     /// Every handle that is bound, with its name.

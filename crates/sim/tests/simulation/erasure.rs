@@ -116,24 +116,107 @@ fn a_verdict_on_a_dead_worker_goes_with_its_channel_or_its_topic() {
     });
 }
 
+/// Has a worker die with a channel, and then lets that expire.
+fn leave_a_verdict(world: &mut World, client: ClientId, subject: &Subject) {
+    let send = world.send(client, subject, 100);
+    world.outcome(send).unwrap();
+    lose_a_worker(world, "default");
+    let last = world.inspect(client, subject).unwrap().last.unwrap();
+    let (attach, hold) = world.attach(client, subject, GROUP);
+    world.outcome(attach).unwrap();
+    world.await_message(hold, last);
+    world.committed(hold, last);
+    let detach = world.detach(hold);
+    world.outcome(detach).unwrap();
+}
+
 #[test]
-fn a_verdict_that_names_an_expired_channel_is_waited_for() {
+fn a_verdict_goes_when_its_channel_has_expired() {
     play_briefly(|world, client| {
         world.set_idle(client, seconds(5));
-        send(world, client, &secret());
-        lose_a_worker(world, "default");
-        let last = world.inspect(client, &secret()).unwrap().last.unwrap();
-        let (attach, hold) = world.attach(client, &secret(), GROUP);
-        world.outcome(attach).unwrap();
-        world.await_message(hold, last);
-        world.committed(hold, last);
-        let detach = world.detach(hold);
-        world.outcome(detach).unwrap();
+        leave_a_verdict(world, client, &secret());
         world.run_for(seconds(6));
-        assert_eq!(world.ask(client, Operation::Erase), Ok(()));
+        let began = world.now();
+        world.erase(client);
+        assert!(world.now() < began + seconds(10));
+        assert_eq!(disks_with_name(world), 0);
+    });
+}
+
+#[test]
+fn the_schedule_is_kept_while_workers_die_in_channels_that_expire() {
+    play_briefly(|world, client| {
+        assert_eq!(world.ask(client, Operation::SetEraseWithin(seconds(20))), Ok(()));
+        world.set_idle(client, seconds(3));
         world.run_for(seconds(20));
-        assert_eq!(world.erasure(A).unwrap().obstacle(), Obstacle::DeadWorker);
-        world.run_for(Setup::plain(3, 0).config.session_age * 5 / 4);
+        leave_a_verdict(world, client, &secret());
+        let limit = world.now() + seconds(3 + 20);
+        for number in 0..25 {
+            leave_a_verdict(world, client, &Subject::new("default", &format!("job-{number}")));
+            assert!(world.now() < limit || disks_with_name(world) == 0);
+            assert!([A, B, C].iter().all(|&node| !world.erasure(node).unwrap().is_overdue));
+        }
+        assert!(world.now() > limit);
+    });
+}
+
+/// Sends often enough for the channel to get a handle, and deletes it.
+fn stream_and_delete(world: &mut World, client: ClientId, subject: &Subject) {
+    for _ in 0..4 {
+        let send = world.send(client, subject, 20);
+        world.outcome(send).unwrap();
+    }
+    let delete = world.call(client, subject, None, |channel| Operation::Delete { channel, force: true });
+    world.outcome(delete).unwrap();
+}
+
+#[test]
+fn the_schedule_is_kept_while_answers_are_streamed_and_deleted() {
+    play_briefly(|world, client| {
+        assert_eq!(world.ask(client, Operation::SetEraseWithin(seconds(10))), Ok(()));
+        world.run_for(seconds(20));
+        let mut deleted = std::collections::VecDeque::new();
+        for number in 0..120 {
+            let name = format!("user-{number}@example.com");
+            stream_and_delete(world, client, &Subject::new("default", &name));
+            deleted.push_back((name, world.now() + seconds(10)));
+            world.run_for(seconds(1) / 4);
+            while let Some((name, _)) = deleted.pop_front_if(|(_, limit)| *limit <= world.now()) {
+                assert!([A, B, C].iter().all(|&node| !world.disk_has(node, name.as_bytes())), "{name}");
+            }
+            assert!([A, B, C].iter().all(|&node| !world.erasure(node).unwrap().is_overdue));
+        }
+    });
+}
+
+/// The first pass counts the death, and writes the handle's name into its new tables.
+#[test]
+fn a_name_that_a_handle_kept_through_one_pass_goes_in_the_next() {
+    for delay in (0..=30).map(|step| step * seconds(1) / 20) {
+        play_so_often(
+            1,
+            |seed| Setup::plain(3, seed),
+            |world, client| {
+                world.sent(client);
+                assert_eq!(world.ask(client, Operation::Erase), Ok(()));
+                world.run_for(delay);
+                stream_and_delete(world, client, &secret());
+                world.run_for(seconds(10));
+                world.erase(client);
+                assert_eq!(disks_with_name(world), 0);
+            },
+        );
+    }
+}
+
+#[test]
+fn a_handle_that_has_outlived_its_channel_and_a_restart_is_erased() {
+    play_briefly(|world, client| {
+        stream_and_delete(world, client, &secret());
+        world.node_ids().into_iter().for_each(|node| world.kill(node));
+        world.run_for(seconds(30));
+        world.node_ids().into_iter().for_each(|node| world.start(node));
+        world.erase(client);
         assert_eq!(disks_with_name(world), 0);
     });
 }

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use runnel_model::ids::{LogTime, SpaceId, TopicId};
 use runnel_proto::NEVER;
 
+use super::Sweep;
 use super::state::{ErasureState, LastPass, TopicState};
 use crate::catalog::Catalog;
 use crate::error::Fault;
@@ -139,9 +140,11 @@ impl Losses {
         (later.cutoff, later.aim()) == (cutoff, self.state().aim()) && self.erasable_before(catalog) < cutoff
     }
 
-    /// Notes that all of these losses have been erased.
-    pub fn settle(&self, state: &mut ErasureState) {
-        state.last_pass = Some(LastPass { resets: self.state().resets, deaths: self.deaths() });
+    /// Notes that these losses have been erased, but for the names that the sweep has left.
+    pub(super) fn settle(&self, state: &mut ErasureState, sweep: Sweep) {
+        // With one death left uncounted, the next pass sweeps again.
+        let deaths = self.deaths().wrapping_sub(sweep.has_left_names.into());
+        state.last_pass = Some(LastPass { resets: self.state().resets, deaths });
         for (&id, found) in &self.found {
             let topic = state.topic_mut(id);
             let may_have_new_ones = topic.has_bare_names && topic.changes != found.scanned_changes;
@@ -150,7 +153,8 @@ impl Losses {
         }
         state.passed_cutoff = state.passed_cutoff.max(self.state().aim());
         if state.setbacks == self.state().setbacks {
-            state.erased_before = state.erased_before.max(self.erasable_before(&self.start));
+            state.erased_before =
+                state.erased_before.max(self.erasable_before(&self.start).min(sweep.names_gone_before));
         }
     }
 }

@@ -9,13 +9,15 @@
 //! 3. It strikes the dead messages from the segments' contents, and commits that ([`striking`]).
 //! 4. It overwrites with zeros every byte of those segments that is not in a listed message ([`zeroing`]). That also
 //!    removes the log's other commands, which name channels. Living messages stay where they are.
-//! 5. If a name has died, it rewrites the index, and waits until the old tables' files have gone.
+//! 5. If a name has died, it rewrites the index, and waits until the old tables' files have gone. A dead name that the broker has
+//!    yet to let go of takes another pass ([`lingering`]).
 //! 6. It removes the spares, and has the log leave the last segment that was one. A closed segment has no old bytes.
 //! 7. It commits the cutoff as `erased_before`. If it has met a [cut](runnel_model::cold) extent with a single key, it commits no
 //!    later time than that shard's `resealed_before`, and another pass follows once its leader has resealed all such extents.
 //!
 //! After a crash the pass begins again, but first finishes step 4. What has been struck is not written twice.
 
+mod lingering;
 mod listed;
 mod losses;
 mod state;
@@ -25,13 +27,13 @@ mod zeroing;
 use std::collections::{BTreeSet, VecDeque};
 
 use parking_lot::Mutex;
-use runnel_model::channel::Key;
-use runnel_model::ids::TopicId;
+use runnel_model::ids::{LogTime, TopicId};
 use runnel_model::message::Address;
 use runnel_model::storage::{Done, ErasurePace, ErasureReport};
-use runnel_proto::Position;
+use runnel_proto::NEVER;
 use runnel_proto::wire::erasure_status::{Obstacle, Stage};
 
+use self::lingering::{Awaited, DeadNames};
 pub use self::listed::{ListedOffsets, has_erased};
 use self::losses::Losses;
 pub use self::state::{CheckpointEffects, ErasureState};
@@ -41,9 +43,7 @@ use crate::error::{Error, Fault};
 use crate::index::Reach;
 use crate::kept::Kept;
 use crate::keys::Writes;
-use crate::ledger::View;
 use crate::parts::Parts;
-use crate::read;
 use crate::reclaim::{Reclaimer, measure_room};
 use crate::segments::SegmentId;
 use crate::transfer::Exports;
@@ -64,6 +64,9 @@ pub struct Eraser {
     pass: Option<Pass>,
     /// What the last pass has found, while the next must wait for a leader to reseal.
     unresealed: Option<Losses>,
+    awaited: Awaited,
+    /// How many checkpoints there had been when the awaited names were last looked for.
+    looked_at: u64,
     reported: Option<ErasureReport>,
 }
 
@@ -84,7 +87,15 @@ struct Pass {
     stuck: Vec<SegmentId>,
     /// Segments that are judged again, because a block there that has dead messages awaits a repair.
     uncut: Vec<SegmentId>,
-    has_swept: bool,
+    sweep: Option<Sweep>,
+}
+
+/// What a rewrite of the index has achieved.
+#[derive(Clone, Copy)]
+struct Sweep {
+    /// Every name that died before this time has gone.
+    names_gone_before: LogTime,
+    has_left_names: bool,
 }
 
 impl Eraser {
@@ -98,7 +109,17 @@ impl Eraser {
             .take_if(|pass| pass.stage == Stage::EndingLog && pass.losses.state().cutoff != state.cutoff);
         self.unresealed.take_if(|losses| !losses.awaits_resealing(&catalog));
         if self.pass.is_none()
+            && self.awaited.obstacle(state).is_some()
+            && std::mem::replace(&mut self.looked_at, checkpoints) != checkpoints
+        {
+            match DeadNames::find(&cx.parts.ledger.view()) {
+                Ok(found) => self.awaited.forget_all_but(&found),
+                Err(fault) => fault.report(done)?,
+            }
+        }
+        if self.pass.is_none()
             && self.unresealed.is_none()
+            && self.awaited.obstacle(state).is_none()
             && pace != ErasurePace::NotYet
             && state.needs_pass()
         {
@@ -107,8 +128,9 @@ impl Eraser {
         let mut has_worked = false;
         if let Some(pass) = self.pass.as_mut().filter(|it| it.waiting.is_none_or(|(_, at)| at != checkpoints))
         {
-            let obstacle =
-                pass.step(cx, done).or_else(|fault| fault.report(done).map(|()| Obstacle::Damage))?;
+            let obstacle = pass
+                .step(cx, &mut self.awaited, done)
+                .or_else(|fault| fault.report(done).map(|()| Obstacle::Damage))?;
             has_worked = obstacle == Obstacle::None;
             pass.waiting = (!has_worked).then_some((obstacle, checkpoints));
         }
@@ -126,7 +148,11 @@ impl Eraser {
         let catalog = parts.ledger.view().catalog;
         let ErasureState { erased_before, cutoff: accepted_cutoff, passed_cutoff, .. } =
             catalog.standing.erasure;
-        let obstacle = if self.unresealed.is_some() { Obstacle::Bucket } else { Obstacle::None };
+        let obstacle = if self.unresealed.is_some() {
+            Obstacle::Bucket
+        } else {
+            self.awaited.obstacle(&catalog.standing.erasure).unwrap_or_default()
+        };
         let idle = ErasureReport {
             erased_before,
             accepted_cutoff,
@@ -181,12 +207,12 @@ impl Pass {
             unzeroed: state.unzeroed.iter().copied().map(SegmentId).map(Struck::earlier).collect(),
             stuck: Vec::new(),
             uncut: Vec::new(),
-            has_swept: false,
+            sweep: None,
             losses: Losses::new(catalog.clone()),
         }
     }
 
-    fn step(&mut self, cx: Context, done: &mut Vec<Done>) -> Result<Obstacle, Fault> {
+    fn step(&mut self, cx: Context, awaited: &mut Awaited, done: &mut Vec<Done>) -> Result<Obstacle, Fault> {
         match self.stage {
             Stage::EndingLog => {
                 let catalog = cx.parts.ledger.view().catalog;
@@ -210,7 +236,7 @@ impl Pass {
             }
             Stage::Segments if cx.parts.backup_pin.is_held() => return Ok(Obstacle::Transfer),
             Stage::Segments => return self.clean_segments(cx, done),
-            Stage::Index => return self.clean_index(cx.parts),
+            Stage::Index => return self.clean_index(cx.parts, awaited),
             Stage::Spares => return Ok(self.finish(cx)?),
             Stage::Idle => {}
         }
@@ -276,11 +302,9 @@ impl Pass {
         Ok(())
     }
 
-    fn clean_index(&mut self, parts: &Parts) -> Result<Obstacle, Fault> {
-        if !self.has_swept && (self.losses.have_names_died() || self.losses.have_keys_died()) {
-            if let Some(obstacle) = lingering_name(&parts.ledger.view())? {
-                return Ok(obstacle);
-            }
+    fn clean_index(&mut self, parts: &Parts, awaited: &mut Awaited) -> Result<Obstacle, Fault> {
+        if self.sweep.is_none() && (self.losses.have_names_died() || self.losses.have_keys_died()) {
+            let found = DeadNames::find(&parts.ledger.view())?;
             // Sends must not be refused for the room that the second copy takes.
             let (room, bytes) = (measure_room(parts)?, parts.ledger.view().index.bytes());
             let fits = room.free_bytes >= room.threshold_bytes.saturating_add(bytes);
@@ -288,9 +312,11 @@ impl Pass {
                 return Ok(Obstacle::Room);
             }
             parts.counters.index_sweeps.add(1);
-            self.has_swept = true;
+            let has_left_names = !found.is_empty();
+            let names_gone_before = awaited.note_sweep(found, self.losses.state());
+            self.sweep = Some(Sweep { names_gone_before, has_left_names });
         }
-        if self.has_swept && parts.ledger.has_swept_files()? {
+        if self.sweep.is_some() && parts.ledger.has_swept_files()? {
             return Ok(Obstacle::Transfer);
         }
         self.stage = Stage::Spares;
@@ -309,35 +335,11 @@ impl Pass {
         parts.disk.sync_names()?;
         parts.ledger.commit(Writes::default(), |catalog| {
             catalog.standing.erasure.unzeroed.clear();
-            self.losses.settle(&mut catalog.standing.erasure);
+            let sweep = self.sweep.unwrap_or(Sweep { names_gone_before: NEVER, has_left_names: false });
+            self.losses.settle(&mut catalog.standing.erasure, sweep);
         })?;
         parts.counters.erasure_passes.add(1);
         self.stage = Stage::Idle;
         Ok(Obstacle::None)
     }
-}
-
-/// Looks for a dead name in the entries that only the broker can remove: verdicts on workers, handles and tombstones.
-fn lingering_name(view: &View) -> Result<Option<Obstacle>, Fault> {
-    for (&space, summary) in &view.catalog.summaries {
-        let is_dead =
-            |key: Key| Ok::<_, Fault>(read::record(view, space, key)?.is_some_and(|it| it.is_vacant()));
-        for verdict in &summary.verdicts {
-            if is_dead(Key { topic: TopicId(verdict.topic), name: &verdict.channel })? {
-                return Ok(Some(Obstacle::DeadWorker));
-            }
-        }
-        // A leader unbinds it within seconds, and the next checkpoint then lacks it.
-        for (_, key) in runnel_model::handles::decode_bindings(&summary.handles).unwrap_or_default() {
-            if is_dead(key)? {
-                return Ok(Some(Obstacle::Log));
-            }
-        }
-        for entry in view.tombstones(space, Position::START) {
-            if is_dead(entry?.1.tombstone_key())? {
-                return Ok(Some(Obstacle::Damage));
-            }
-        }
-    }
-    Ok(None)
 }

@@ -69,7 +69,7 @@ pub struct LastPass {
 struct ReceivedCopy {
     #[prost(uint32, tag = "1")]
     space: u32,
-    /// The time of the checkpoint that was sent.
+    /// It has nothing that died before this time.
     #[prost(uint64, tag = "2")]
     time: LogTime,
 }
@@ -219,7 +219,7 @@ impl ErasureState {
         self.erased_before < self.cutoff || self.passed_cutoff < self.partial_cutoff
     }
 
-    /// Notes that a space has been given part of another node's checkpoint of `time`, with whatever has died since.
+    /// Notes that a space has been given part of another node's checkpoint, with whatever has died since `time`.
     pub fn note_copy(&mut self, space: SpaceId, time: LogTime) {
         if self.copies.iter().all(|copy| copy.space != space.0) {
             self.copies.push(ReceivedCopy { space: space.0, time });

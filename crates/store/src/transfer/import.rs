@@ -181,8 +181,9 @@ impl Imports {
         let mut imports = self.open.lock();
         let bytes = unstored_bytes(&imports);
         self.committing_bytes.fetch_add(bytes, Relaxed);
-        let copies =
-            Vec::from_iter(imports.values().filter_map(|it| Some((it.space, it.summary.as_ref()?.time))));
+        let copies = Vec::from_iter(
+            imports.values().filter_map(|it| Some((it.space, it.summary.as_ref()?.deaths_from()))),
+        );
         let gathered =
             Vec::from_iter(imports.values_mut().map(|it| (take(&mut it.haul), take(&mut it.writes))));
         let records = Vec::from_iter(imports.values_mut().map(|it| (it.space, take(&mut it.records))));

@@ -1,15 +1,18 @@
 //! Erasure leaves no byte of what has died, takes none of what lives, and costs nothing while nothing dies.
 
+use runnel_model::channel::Key;
+use runnel_model::handles::{Handle, encode_binding};
 use runnel_model::ids::SpaceId;
 use runnel_model::storage::{
     Done, ErasureOrder, ErasurePace, ErasureReport, Export, Import, Job, JobId, Log, Missing,
 };
+use runnel_model::summary::Verdict;
 use runnel_proto::NEVER;
 use runnel_proto::wire::erasure_status::Obstacle;
 use runnel_store::memory::Drive;
 use runnel_store::{Error, Options};
 
-use crate::rig::{HISTORY, IDLE, Rig, SPACE, TINY, random, read_messages, run, tidy};
+use crate::rig::{HISTORY, IDLE, Rig, SPACE, TINY, TOPIC, random, read_messages, run, tidy};
 
 /// A body repeats its channel's name, so one search finds both.
 const SECRET: &str = "secret-diagnosis";
@@ -206,12 +209,7 @@ fn a_bad_sector_delays_only_its_own_segment_and_is_reported() {
     assert_eq!(rig.check(), 50);
 }
 
-#[test]
-fn a_transfer_from_before_the_cutoff_delays_its_sender_and_sets_its_receiver_back() {
-    let (mut sender, mut receiver) = (with_a_secret(&Drive::new(0), 2), Rig::on(&Drive::new(1)));
-    let sent_at = sender.shard.summary.time;
-    receiver.wait(HISTORY);
-    erase(&mut receiver);
+fn copy_shard(sender: &Rig, receiver: &Rig) {
     for chunk in 0.. {
         let export = Job::Export(
             JobId(0),
@@ -227,6 +225,89 @@ fn a_transfer_from_before_the_cutoff_delays_its_sender_and_sets_its_receiver_bac
         };
         run(&receiver.store, Job::Import(JobId(0), import)).unwrap();
     }
+}
+
+fn verdict_on(name: &str) -> Verdict {
+    Verdict { topic: TOPIC.0, channel: name.into(), ..Verdict::default() }
+}
+
+fn bind_secret(rig: &mut Rig) {
+    encode_binding(&mut rig.shard.summary.handles, Handle(0), Key { topic: TOPIC, name: SECRET.as_bytes() });
+}
+
+#[test]
+fn a_copy_from_after_the_cutoff_sets_its_receiver_back_if_it_may_name_what_died_before() {
+    let keep_verdict = |rig: &mut Rig| rig.shard.summary.verdicts.push(verdict_on(SECRET));
+    for keep_name in [bind_secret, keep_verdict] {
+        let (mut sender, mut receiver) = (with_a_secret(&Drive::new(0), 2), Rig::on(&Drive::new(1)));
+        keep_name(&mut sender);
+        sender.delete(SECRET);
+        let died_at = sender.shard.summary.time;
+        sender.wait(2_000);
+        sender.checkpoint().unwrap();
+        receiver.wait(died_at + 1_000 - receiver.shard.summary.time);
+        erase(&mut receiver);
+        copy_shard(&sender, &receiver);
+        let mut news = Vec::new();
+        receiver.store.erase(&mut news).unwrap();
+        assert!(matches!(news[..], [Done::Erasure(report)] if report.erased_before <= died_at), "{news:?}");
+    }
+}
+
+#[test]
+fn a_name_that_a_handle_has_kept_through_one_pass_goes_in_the_next() {
+    let drive = Drive::new(0);
+    let mut rig = with_a_secret(&drive, 2);
+    bind_secret(&mut rig);
+    rig.delete(SECRET);
+    erase(&mut rig);
+    assert!(drive.has(SECRET.as_bytes()));
+    rig.shard.summary.handles.clear();
+    erase(&mut rig);
+    assert!(!drive.has(SECRET.as_bytes()));
+}
+
+#[test]
+fn a_name_that_is_stuck_holds_up_no_other_and_is_erased_when_it_is_let_go() {
+    let drive = Drive::new(0);
+    let mut rig = with_a_secret(&drive, 2);
+    rig.shard.summary.verdicts.push(verdict_on(SECRET));
+    rig.delete(SECRET);
+    let died_at = rig.shard.summary.time;
+    for other in ["another-secret", "a-third-secret"] {
+        rig.send(other, 100);
+        rig.checkpoint().unwrap();
+        rig.delete(other);
+        let passes = rig.counter("erasure_passes");
+        let report = try_to_erase(&mut rig).unwrap();
+        assert!(report.obstacle == Obstacle::DeadWorker && report.erased_before <= died_at, "{report:?}");
+        assert!(!drive.has(other.as_bytes()));
+        assert_eq!(rig.counter("erasure_passes"), passes + 1);
+    }
+    rig.shard.summary.verdicts.clear();
+    assert_eq!(pursue_erasure(&mut rig).unwrap().erased_before, rig.erasure.cutoff);
+    assert!(!drive.has(SECRET.as_bytes()));
+}
+
+#[test]
+fn a_cutoff_is_claimed_although_every_checkpoint_has_some_dead_name() {
+    let drive = Drive::new(0);
+    let mut rig = with_a_secret(&drive, 2);
+    rig.shard.summary.verdicts = vec![verdict_on(SECRET)];
+    rig.delete(SECRET);
+    assert_eq!(try_to_erase(&mut rig).unwrap().obstacle, Obstacle::DeadWorker);
+    rig.shard.summary.verdicts = vec![verdict_on("has-died-since")];
+    assert_eq!(pursue_erasure(&mut rig).unwrap().erased_before, rig.erasure.cutoff);
+    assert!(!drive.has(SECRET.as_bytes()));
+}
+
+#[test]
+fn a_transfer_from_before_the_cutoff_delays_its_sender_and_sets_its_receiver_back() {
+    let (mut sender, mut receiver) = (with_a_secret(&Drive::new(0), 2), Rig::on(&Drive::new(1)));
+    let sent_at = sender.shard.summary.time;
+    receiver.wait(HISTORY);
+    erase(&mut receiver);
+    copy_shard(&sender, &receiver);
     assert_eq!(try_to_erase(&mut sender).unwrap().obstacle, Obstacle::Transfer);
     let mut news = Vec::new();
     receiver.store.erase(&mut news).unwrap();

@@ -1,7 +1,7 @@
 //! Gives [handles](runnel_model::handles) to the channels that are streaming, and takes them back.
 //!
 //! A channel gets one at its second send in a short time. The parts are unbound in turn, so no handle lasts for more than
-//! a few seconds, and a channel that is still streaming then gets another.
+//! a few seconds, and a channel that is still streaming then gets another. Erasure relies on that, since a handle outlasts its channel.
 //!
 //! A handle is used only behind its `Bind` and ahead of its part's next `Unbind`, and all of those reach the log in their order or not
 //! at all. So nothing here waits for an entry to be applied, and a new leader needs to know nothing of the old one's handles.
@@ -11,7 +11,7 @@ use std::time::Duration;
 use runnel_model::channel::Key;
 use runnel_model::command::Command;
 use runnel_model::handles::{Handle, MAX_HANDLES, PARTS};
-use runnel_model::ids::{Map, TopicId};
+use runnel_model::ids::{LogTime, Map, TopicId};
 use runnel_model::message::NameHash;
 use runnel_model::time::Instant;
 use runnel_proto::versions::ROWS_FORMAT;
@@ -48,8 +48,8 @@ pub struct Binder {
     sightings: Vec<Sighting>,
     /// A bit for each part that may have bound handles.
     bound_parts: u16,
-    /// Whether those of earlier leaders have been added to them.
-    has_inherited: bool,
+    /// The last cutoff of erasure at which all were unbound.
+    passed_cutoff: LogTime,
     next_part: u8,
     unbinds_at: Instant,
 }
@@ -113,20 +113,39 @@ impl Binder {
     }
 
     pub fn due(&self) -> Due {
-        if self.bound_parts == 0 && self.has_inherited {
-            Due::Never
-        } else {
-            Due::AnyTickFrom(self.unbinds_at)
+        if self.bound_parts == 0 { Due::Never } else { Due::AnyTickFrom(self.unbinds_at) }
+    }
+
+    /// Unbinds what earlier leaders have bound. Call it once all of their entries have been applied.
+    pub fn unbind_inherited(&mut self, cx: &mut LeaderContext) {
+        cx.state.bindings().for_each(|(handle, _)| self.bound_parts |= 1 << handle.part());
+        self.unbind_all(cx);
+    }
+
+    /// Unbinds every handle that was bound before an erasure's cutoff, and with them all others.
+    pub fn pass_cutoff(&mut self, cutoff: LogTime, cx: &mut LeaderContext) {
+        if self.passed_cutoff != cutoff && cx.state.has_handle_from_before(cutoff) {
+            self.unbind_all(cx);
+            self.passed_cutoff = cutoff;
         }
     }
 
-    /// Unbinds the next part. A leader's timers fire only once all earlier entries have been applied.
+    fn unbind_all(&mut self, cx: &mut LeaderContext) {
+        (0..PARTS).for_each(|part| self.unbind(part, cx.now, cx));
+    }
+
+    /// Unbinds the next part, or all of them if this leader has been held up.
     pub fn unbind_next(&mut self, cx: &mut LeaderContext) {
-        if !std::mem::replace(&mut self.has_inherited, true) {
-            cx.state.bindings().for_each(|(handle, _)| self.bound_parts |= 1 << handle.part());
+        if cx.now >= self.unbinds_at + PERIOD {
+            return self.unbind_all(cx);
         }
         let part = self.next_part;
         (self.next_part, self.unbinds_at) = ((part + 1) % PARTS, cx.now + PERIOD);
+        // Nothing waits for it, so it goes with the stream's next send, and costs no sync or sector of its own.
+        self.unbind(part, cx.now + PERIOD, cx);
+    }
+
+    fn unbind(&mut self, part: u8, due: Instant, cx: &mut LeaderContext) {
         if self.bound_parts & 1 << part == 0 {
             return;
         }
@@ -135,10 +154,9 @@ impl Binder {
             .extend(self.by_hash.extract_if(|_, handle| handle.part() == part).map(|(_, handle)| handle));
         // The lowest are used first, so that replicas' tables stay short.
         self.free.sort_unstable_by(|one, other| other.cmp(one));
-        // Nothing waits for it, so it goes with the stream's next send, and costs no sync or sector of its own.
-        cx.proposals.push(Command::Unbind(part), cx.now + PERIOD);
+        cx.proposals.push(Command::Unbind(part), due);
         if self.bound_parts == 0 {
-            *self = Binder { has_inherited: true, ..Binder::default() };
+            *self = Binder { passed_cutoff: self.passed_cutoff, ..Binder::default() };
         }
     }
 }

@@ -35,6 +35,7 @@ timers! {
     Loans,
     DeadWorkers,
     ReturnedWorkers,
+    Verdicts,
     Acquittals,
     UnreadSweep,
     Pools,

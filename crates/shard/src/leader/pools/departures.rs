@@ -212,6 +212,16 @@ impl Departures {
         self.log_acquittals(cx);
     }
 
+    /// Drops a verdict whose channel has gone. The acquittal has no name, which would have to be erased from the log in its turn.
+    pub fn drop_verdict(&mut self, verdict: Verdict, cx: &mut LeaderContext) {
+        let verdicts = &cx.state.summary.verdicts;
+        let unanswered = self.unanswered.get_or_insert_with(|| verdicts.iter().map(id_of).collect());
+        if unanswered.remove(&id_of(&verdict)) {
+            self.acquittals.insert(verdict.token, Verdict { channel: Vec::new(), ..verdict });
+            cx.timers.arm(Timer::Acquittals);
+        }
+    }
+
     pub fn log_acquittals(&mut self, cx: &mut LeaderContext) {
         while cx.has_room_for_upkeep()
             && let Some((token, verdict)) = self.acquittals.pop_first()

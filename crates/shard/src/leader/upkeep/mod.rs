@@ -9,3 +9,4 @@ pub(super) mod restamp;
 pub(super) mod stored_count;
 pub(super) mod sweep;
 pub(super) mod topics;
+pub(super) mod verdicts;

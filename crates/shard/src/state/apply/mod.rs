@@ -127,7 +127,7 @@ impl State {
                 Abandon(..) | Blame(..) | DeathInFormat7(..) => self.apply_death(command, slot, observer),
                 Bind(handle, _) => {
                     self.summary.has_nameless = true;
-                    self.handles.bind(handle, slot, &mut self.table);
+                    self.handles.bind(handle, slot, self.summary.time, &mut self.table);
                 }
                 Unbind(part) => self.handles.unbind(part, &mut self.table),
                 Row(origin, handle, message) => {
