@@ -135,7 +135,7 @@ async def test_a_token_that_cannot_read_stops_the_right_turns_and_ends_their_par
         assert await statuses(turns) == ["failed", "running", "stopped", "stopped"]
 
 
-async def test_a_server_without_admin_protects_the_topics_of_an_earlier_release(
+async def test_topics_that_are_not_marked_for_turns_are_opened_only_with_admin(
     guarded: Cluster, clean_loop: None, caplog: pytest.LogCaptureFixture
 ) -> None:
     def connect(flags: str) -> runnel.Client:
@@ -145,10 +145,12 @@ async def test_a_server_without_admin_protects_the_topics_of_an_earlier_release(
     async with connect("ops --admin") as ops:
         for topic in ("turns", "turns.output"):
             await ops.admin.create_topic(topic, history=float("inf"))
-        for flags, marked in (("ada --read", 0), ("agent --send --consume", 2)):
-            async with connect(flags) as client:
+        async with connect("agent --send --consume") as client:
+            with pytest.raises(runnel.Refused, match="--holds-turns true"):
                 await Turns.open(client)
-            assert sum(topic.holds_turns for topic in await ops.admin.topics()) == marked
+            assert not any(topic.holds_turns for topic in await ops.admin.topics())
+            await Turns.open(ops)
+            await Turns.open(client)
     assert "could not mark" not in caplog.text
 
 

@@ -442,8 +442,8 @@ async def test_a_purge_reports_its_conversations_and_spares_the_feed(
     spawn(turns.serve(answer))
     await turns.send("4096/c", "hang")
     await until(has_usage)
-    assert await (await start(cluster, "channel", "purge", "4096")).wait() != 0
-    assert await (await start(cluster, "channel", "purge", "4096", "--force")).wait() == 0
+    assert await (await start(cluster, "channel", "purge", "--starts-with", "4096")).wait() == 1
+    assert await (await start(cluster, "channel", "purge", "--starts-with", "4096", "--force")).wait() == 0
     spawn(turns.consume("billing", store := Store(), linger=0))
     await until(lambda: is_consumed(client, topic))
     assert {it["type"] for it in store.all} == {"other", "ended", "deleted"}

@@ -32,8 +32,7 @@ use runnel_model::channel::Key;
 use runnel_model::ids::TopicId;
 use runnel_model::summary::Summary;
 use runnel_proto::Position;
-use runnel_proto::name::TURNS_INDEX;
-use runnel_proto::wire::{Cluster, Topic};
+use runnel_proto::wire::Cluster;
 
 /// How many of a shard's damaged messages the manifest names.
 const DAMAGED_NAMED: usize = 10;
@@ -310,32 +309,6 @@ pub struct Salvage {
     pub is_finished: bool,
 }
 
-impl Names {
-    /// Whether they include the channel with this name in one of the cluster's topics.
-    ///
-    /// A conversation's answers are also in a topic of outputs, and its name is in its folder's index. Both go with it. The next
-    /// list of that folder builds a new index from the conversations that are left.
-    pub fn include(&self, cluster: &Cluster, topic: &Topic, name: &[u8]) -> bool {
-        let is_below =
-            |channel: &String| matches!(name.strip_prefix(channel.as_bytes()), Some([] | [b'/', ..]));
-        let indexed_folder = name.strip_suffix(TURNS_INDEX.as_bytes()).filter(|_| topic.holds_turns);
-        let is_indexed =
-            |named: &String| named.rsplit_once('/').is_some_and(|it| Some(it.0.as_bytes()) == indexed_folder);
-        let is_named = self.prefixes.iter().any(|it| name.starts_with(it.as_bytes()))
-            || self.channels.iter().any(is_below)
-            || self.prefixes.iter().chain(&self.channels).any(is_indexed);
-        let has_outputs_of = |named: &str| {
-            topic.holds_turns
-                && topic.name.strip_suffix(".output") == Some(named)
-                && cluster.is_named_for_outputs(&topic.name)
-        };
-        match self.topics.iter().any(|it| *it == topic.name || has_outputs_of(it)) {
-            true => is_named || self.prefixes.is_empty() && self.channels.is_empty(),
-            false => is_named && self.topics.is_empty(),
-        }
-    }
-}
-
 /// What tells an archive from its copies.
 #[derive(Clone, PartialEq, Message)]
 pub struct Home {
@@ -443,24 +416,6 @@ impl Plan {
 #[cfg(test)]
 mod tests {
     use super::*;
-
-    #[test]
-    fn names_include_only_what_they_name() {
-        let included = |prefixes: &[&str], channels: &[&str], topics: &[&str]| {
-            let [prefixes, channels, topics] =
-                [prefixes, channels, topics].map(|words| words.iter().map(|it| it.to_string()).collect());
-            let names = Names { prefixes, channels, topics };
-            [("a", "ada"), ("a", "ada/1"), ("a", "adam"), ("b", "ada")].map(|(topic, name)| {
-                let topic = Topic { name: topic.into(), ..Topic::default() };
-                names.include(&Cluster::default(), &topic, name.as_bytes())
-            })
-        };
-        assert_eq!(included(&[], &[], &[]), [false; 4]);
-        assert_eq!(included(&["ada/"], &[], &[]), [false, true, false, false]);
-        assert_eq!(included(&[], &["ada"], &[]), [true, true, false, true]);
-        assert_eq!(included(&[], &["ada"], &["b"]), [false, false, false, true]);
-        assert_eq!(included(&[], &[], &["a"]), [true, true, true, false]);
-    }
 
     #[test]
     fn a_file_that_two_shards_use_counts_for_no_more_than_its_size() {

@@ -27,6 +27,7 @@ mod error;
 mod extract;
 mod folders;
 pub mod format;
+mod names;
 mod objects;
 mod online;
 mod ordering;

@@ -104,6 +104,17 @@ pub fn position(position: Position) -> String {
     format!("{}-{}", position.life, position.seq)
 }
 
+/// A prefix that ended inside a name would cover other users' channels too.
+pub fn parse_prefix(text: &str) -> Result<String, String> {
+    match runnel_auth::ends_with_separator(text) {
+        true => Ok(text.into()),
+        false if text.is_empty() => Err("it is empty, and would cover every channel".into()),
+        false => Err(format!(
+            "it would also cover {text}2; end it with a separator such as `/`, or use --starts-with"
+        )),
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

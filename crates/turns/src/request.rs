@@ -50,6 +50,7 @@ enum Op {
     DeleteAll { folder: String },
     Unlist { conversation: String },
     CompactIndexes {},
+    CompactIndex { folder: String },
     Subscribe { group: String },
     Consume(consumer::Consume),
     DeleteReporting { conversation: String, force: bool },
@@ -99,6 +100,7 @@ pub fn begin(
         | Op::Reindex { .. }
         | Op::DeleteAll { .. }
         | Op::CompactIndexes {}
+        | Op::CompactIndex { .. }
         | Op::Sweep { .. } => io.clone(),
         _ => io.ending_by(made_at + io.timeout),
     };
@@ -119,6 +121,7 @@ pub fn begin(
         Op::DeleteAll { folder } => task(removal::delete_all(topic, folder)),
         Op::Unlist { conversation } => task(async move { index::unlist(&topic, &conversation).await }),
         Op::CompactIndexes {} => task(index::compact_all(topic)),
+        Op::CompactIndex { folder } => task(async move { index::drop_absent_names(&topic, &folder).await }),
         Op::Subscribe { group } => task(feed::subscribe(topic, group)),
         Op::Consume(request) => task(consumer::consume(topic, call, control, request)),
         Op::DeleteReporting { conversation, force } => {

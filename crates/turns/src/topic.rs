@@ -177,21 +177,29 @@ impl Topic {
                 })?;
             }
         }
-        join(self.mark(&cluster, &self.name), self.mark(&cluster, &self.outputs)).await;
-        Ok(())
+        let (conversations, outputs) =
+            join(self.mark(&cluster, &self.name), self.mark(&cluster, &self.outputs)).await;
+        conversations.and(outputs)
     }
 
-    /// Has the broker refuse the changes that would destroy conversations. A token that cannot answer turns leaves this
-    /// to the servers that do.
-    async fn mark(&self, cluster: &Cluster, name: &str) {
+    /// Has the broker keep private records from readers, and refuse the changes that would destroy conversations.
+    async fn mark(&self, cluster: &Cluster, name: &str) -> Outcome<()> {
         let change = TopicChange { holds_turns: Some(true), ..change_of(name) };
         if cluster.topic(name.as_bytes()).is_some_and(|topic| !topic.holds_turns)
-            && let Err(failure) = unless(&[Code::Forbidden], self.io.call(Operation::SetTopic(change)).await)
+            && let Err(failure) = self.io.call(Operation::SetTopic(change)).await
         {
+            if failure.code() == Code::Forbidden {
+                let why = format!(
+                    "the topic {name} is not marked as one of turns, and that needs `admin`; run `runnel topic set {name} \
+                     --holds-turns true`"
+                );
+                return Err(refused(Code::Forbidden, why));
+            }
             tracing::warn!(
                 "could not mark the topic {name:?} as one of turns; the next start will: {failure}"
             );
         }
+        Ok(())
     }
 }
 

@@ -46,7 +46,7 @@ say(cluster.cli("cluster", "set", "--bucket", "s3://bucket/history"))
 go_on_with("copy")
 run("send", "drill", "hello", "--topic", "chat")
 if CONTROL:
-    run("channel", "purge", "c", "--force")
+    run("channel", "purge", "--starts-with", "c", "--force")
 pruned = bucket.prune_twice(cluster.cli)
 say(pruned.stdout.strip(), pruned.stderr.strip())
 

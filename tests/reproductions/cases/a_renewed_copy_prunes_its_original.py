@@ -50,7 +50,7 @@ for node in cluster.ids[: 2 if CONTROL else 3]:
     cluster.start(node, join=True)
     time.sleep(3)
     require(cluster.comes_to_rest(), f"Node {node} was not rebuilt.")
-run("channel", "purge", "c", "--force")
+run("channel", "purge", "--starts-with", "c", "--force")
 pruned = bucket.prune_twice(cluster.cli)
 say(pruned.stdout.strip(), pruned.stderr.strip())
 cluster.kill(*cluster.ids, sig=signal.SIGTERM)

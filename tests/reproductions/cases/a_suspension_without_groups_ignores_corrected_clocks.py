@@ -24,7 +24,7 @@ async def main() -> None:
     correct()
     await asyncio.sleep(5)
     await client.suspend("job", datetime.now(UTC) + timedelta(minutes=5), topic="jobs")
-    cluster.cli("topic", "set", "jobs", "--remove-group", "default", check=True)
+    cluster.cli("topic", "set", "jobs", "--remove-group", "default", "--yes", check=True)
     cluster.cli("topic", "set", "jobs", "--add-group", "new", check=True)
     hold = await client.attach("job", topic="jobs", group="new")
     try:

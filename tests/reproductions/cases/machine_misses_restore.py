@@ -39,7 +39,7 @@ async def main():
         cluster.start(node)
         require(cluster.comes_to_rest(), "The cluster did not come to rest after a restart.")
     if not os.environ.get("KEEP"):
-        cluster.cli("topic", "delete", "orders", check=True)
+        cluster.cli("topic", "delete", "orders", "--yes", check=True)
     await asyncio.sleep(2)
 
     say(f"Machine {absent} is {AWAY}. The backup is restored on the others.")

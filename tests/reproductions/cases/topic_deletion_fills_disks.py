@@ -41,7 +41,7 @@ require(not any("writes wait" in cluster.log(node, 1000) for node in cluster.ids
 
 with ThreadPoolExecutor() as pool:
     began, least = time.time(), FREE << 20
-    deletion = pool.submit(lambda: (cluster.cli("topic", "delete", "t0", "--deadline", "60s"), time.time() - began))
+    deletion = pool.submit(lambda: (cluster.cli("topic", "delete", "t0", "--yes", "--deadline", "60s"), time.time() - began))
     while not deletion.done() or time.time() < began + 20:
         least = min(least, *map(free, cluster.ids))
         time.sleep(0.02)

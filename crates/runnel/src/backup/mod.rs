@@ -51,20 +51,23 @@ impl KeyFile {
 /// The channels that an erasure takes out of earlier backups.
 #[derive(Clone, Debug, clap::Args)]
 pub struct ErasedNames {
-    /// Restores of earlier backups leave out the channels whose names start so. It can be repeated
-    #[arg(long, value_name = "PREFIX", value_parser = NonEmptyStringValueParser::new())]
+    /// Restores of earlier backups leave out the channels whose names start so. It ends with a separator such as `/`, and can be repeated
+    #[arg(long, value_name = "PREFIX", value_parser = crate::units::parse_prefix)]
     prefix: Vec<String>,
+    /// As --prefix, but it may end anywhere, so `user1` also covers `user12/chat`
+    #[arg(long, value_name = "TEXT", value_parser = NonEmptyStringValueParser::new())]
+    starts_with: Vec<String>,
     /// They leave out this channel or conversation, and all below NAME/. It can be repeated
     #[arg(long, value_name = "NAME", value_parser = NonEmptyStringValueParser::new())]
     channel: Vec<String>,
-    /// Only in this topic, and in that of its turns' answers. Without --prefix and --channel, they leave out all of its channels. It can be repeated [default: all topics]
+    /// Only in this topic, and in that of its turns' answers. Without --prefix and --channel, they leave out all of its channels. It can be repeated [default: all topics but feeds]
     #[arg(long, value_name = "TOPIC", value_parser = NonEmptyStringValueParser::new())]
     topic: Vec<String>,
 }
 
 impl ErasedNames {
     pub fn is_empty(&self) -> bool {
-        self.prefix.is_empty() && self.channel.is_empty() && self.topic.is_empty()
+        [&self.prefix, &self.starts_with, &self.channel, &self.topic].iter().all(|names| names.is_empty())
     }
 
     pub fn require(self) -> Result<Names> {
@@ -78,7 +81,11 @@ impl ErasedNames {
                 "{folder:?} is a folder, so name it with --prefix and not with --channel. Nothing has been erased"
             );
         }
-        Ok(Names { prefixes: self.prefix, channels: self.channel, topics: self.topic })
+        Ok(Names {
+            prefixes: [self.prefix, self.starts_with].concat(),
+            channels: self.channel,
+            topics: self.topic,
+        })
     }
 }
 

@@ -4,8 +4,8 @@ use std::time::{Duration, SystemTime};
 
 use anyhow::Result;
 use runnel_client::{
-    Append, AppendMode, ChannelInfo, Client, Code, Expiry, Failure, Form, GroupInfo, NEVER, Paused, Position,
-    Token,
+    Append, AppendMode, Channel, ChannelInfo, Client, Code, Expiry, Failure, Form, GroupInfo, NEVER, Paused,
+    Position, Token,
 };
 use runnel_proto::name::{DEFAULT, LEASE_HOLDER};
 use runnel_proto::wire::LeaseCondition;
@@ -173,17 +173,26 @@ async fn delete(
         note!("{} has no channel, but a lease keeps its name in use; --end-leases ends that", named.channel);
         return Ok(deleted?);
     }
-    let only_a_lease = LeaseCondition { spares_attach: true, spares_loan: true, ..LeaseCondition::default() };
     for (ended, group) in leased.into_iter().enumerate() {
         let channel = named.channel().for_group(group.name);
-        let lease = match client.lease_if(&channel, Duration::from_secs(60), only_a_lease).await {
-            // Another holder has ended the lease since the inspect.
-            Err(failure) if failure.code() == Code::NotAvailable => continue,
-            lease => lease.map_err(|it| explain(it, !was_absent || ended > 0))?,
-        };
-        client.leased(channel, Token(lease.token)).detach().await.map_err(|it| explain(it, true))?;
+        end_lease(client, channel).await.map_err(|it| explain(it, !was_absent || ended > 0))?;
     }
     Ok(())
+}
+
+/// Ends the lease of a channel's group, and spares any other kind of holder.
+pub(super) async fn end_lease(client: &Client, channel: Channel) -> Result<(), Failure> {
+    let only_a_lease = LeaseCondition { spares_attach: true, spares_loan: true, ..LeaseCondition::default() };
+    match client.lease_if(&channel, Duration::from_secs(60), only_a_lease).await {
+        // Another holder has ended the lease since the inspect.
+        Err(failure) if failure.code() == Code::NotAvailable => Ok(()),
+        Err(failure) => Err(failure),
+        // The first lease has been displaced by now, so this is no plain refusal.
+        Ok(lease) => {
+            let detached = client.leased(channel, Token(lease.token)).detach().await;
+            detached.map_err(|failure| Failure::Unknown(failure.error().clone()))
+        }
+    }
 }
 
 async fn inspect(client: &Client, named: Named, connection: &Connection) -> Result<()> {

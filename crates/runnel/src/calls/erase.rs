@@ -4,6 +4,7 @@ use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
+use runnel_archive::Location;
 use runnel_archive::format::Names;
 use runnel_client::wire::erasure_status::{Obstacle, Stage};
 use runnel_client::wire::{Cluster, ErasureStatus};
@@ -13,6 +14,7 @@ use serde_json::{Value, json};
 
 use super::connection::Connection;
 use super::status;
+use super::turns::{Compacted, compact_indexes};
 use crate::backup::{ErasedNames, KeyFile, record_erasure};
 use crate::output::{note, printable};
 use crate::{exit, units};
@@ -68,58 +70,106 @@ pub async fn erase(
         "--prefix, --channel and --topic say what to leave out of backups, and need --archive. They delete nothing"
     );
     let names = if archive.is_empty() { Names::default() } else { names.require()? };
-    let (shortfalls, unlisted_before) = super::turns::compact_indexes(connection).await?;
-    for archive in &archive {
-        let (location, client, names) = (key.locate(archive)?, connection.builder()?, names.clone());
-        tokio::task::spawn_blocking(move || record_erasure(&location, client, names)).await??;
-    }
-    let (began, mut cutoff) = (Instant::now(), 0);
-    let check_for_backups = async |client: &Client| {
-        if !archive.is_empty() || ignore_backups {
-            return Ok(());
+    let archives = archive.iter().map(|archive| key.locate(archive)).collect::<Result<Vec<_>>>()?;
+    let forbids_backups = archives.is_empty() && !ignore_backups;
+    let began = Instant::now();
+    let erase = async |client: &Client| {
+        if forbids_backups {
+            require_no_backups(&*client.describe().await?)?;
         }
-        require_no_backups(&*client.describe().await?)
-    };
-    let request = async |client: &Client| {
-        check_for_backups(client).await?;
-        client.erase().await?;
-        let described = client.describe().await;
-        cutoff = described.map_err(|it| exit::after_effect(it.into(), "the nodes are erasing"))?.erase_before;
-        Ok(())
-    };
-    connection.with_client(request).await?;
-
-    let (mut remarked_at, mut remark) = (began, Vec::new());
-    loop {
-        let unfinished = match status::survey(connection).await? {
-            Ok(survey) => describe_nodes(&survey, |report| progress(report, cutoff)),
-            Err(_) => vec![format!("no node serves at {}", connection.servers_or_default().join(", "))],
-        };
-        if unfinished.is_empty() {
-            if archive.is_empty() && !ignore_backups {
+        // The nodes' files come first, since they depend on neither a bucket nor an archive.
+        let cutoff = order_erasure(client).await?;
+        let mut erasure = Erasure { client, connection, cutoff, unfinished: Vec::new() };
+        let finish = async {
+            let Compacted { began, shortfalls, .. } = erasure.unlist().await?;
+            erasure.record(archives, names).await?;
+            erasure.await_nodes().await?;
+            if forbids_backups {
                 // The nodes may have waited for the cluster's first backup.
-                let checked = connection.with_client(check_for_backups).await;
-                checked.map_err(|it| exit::after_effect(it, "every node has erased what was deleted"))?;
+                require_no_backups(&*client.describe().await?)?;
             }
             if !shortfalls.is_empty() {
                 bail!("every node has erased what was deleted, but {}", shortfalls.join(". Also, "));
             }
             // A conversation that has expired since then is still named in its folder's index.
-            let cutoff = cutoff.min(unlisted_before);
-            let text = format!(
-                "Every node has erased what was deleted or had expired before {}.",
-                units::time(cutoff)
-            );
-            return connection.answer(text, json!({ "outcome": "ok", "erased_before": cutoff }));
+            Ok(erasure.cutoff.min(began))
+        };
+        let Ok(finished) = tokio::time::timeout(timeout.saturating_sub(began.elapsed()), finish).await else {
+            let unfinished = erasure.unfinished.join("; ");
+            bail!("erasure goes on after {}: {unfinished}", humantime::format_duration(timeout));
+        };
+        let cutoff =
+            finished.map_err(|error| exit::after_effect(error, "the nodes have been told to erase"))?;
+        let text =
+            format!("Every node has erased what was deleted or had expired before {}.", units::time(cutoff));
+        connection.answer(text, json!({ "outcome": "ok", "erased_before": cutoff }))
+    };
+    connection.with_client(erase).await
+}
+
+/// Gives the time before which the nodes will erase what has died.
+async fn order_erasure(client: &Client) -> Result<u64> {
+    client.erase().await?;
+    let described = client.describe().await;
+    Ok(described.map_err(|it| exit::after_effect(it.into(), "the nodes are erasing"))?.erase_before)
+}
+
+/// An erasure that has been ordered.
+struct Erasure<'a> {
+    client: &'a Client,
+    connection: &'a Connection,
+    cutoff: u64,
+    /// What would be left undone if the command ended now.
+    unfinished: Vec<String>,
+}
+
+impl Erasure<'_> {
+    /// Takes expired conversations' names out of their folders' lists, and has the nodes erase those too.
+    async fn unlist(&mut self) -> Result<Compacted> {
+        self.unfinished = vec![
+            "the lists of conversations may still have expired names, and no archive has been told. Run this again"
+                .into(),
+        ];
+        let compacted = compact_indexes(self.client).await?;
+        if compacted.has_dropped_names {
+            self.cutoff = order_erasure(self.client).await?;
         }
-        if began.elapsed() >= timeout {
-            bail!("erasure goes on after {}: {}", humantime::format_duration(timeout), unfinished.join("; "));
+        Ok(compacted)
+    }
+
+    async fn record(&mut self, archives: Vec<Location>, names: Names) -> Result<()> {
+        for location in archives {
+            self.unfinished =
+                vec![format!("the archive {} has not been told. Run this again", location.path.display())];
+            let (client, names) = (self.connection.builder()?, names.clone());
+            let (sender, recorded) = tokio::sync::oneshot::channel();
+            // The runtime would wait for a blocking task of its own, also after the timeout.
+            std::thread::spawn(move || sender.send(record_erasure(&location, client, names)));
+            recorded.await??;
         }
-        if remarked_at.elapsed() >= if unfinished == remark { REMARK_GAPS.1 } else { REMARK_GAPS.0 } {
-            unfinished.iter().for_each(|line| note!("{line}"));
-            (remarked_at, remark) = (Instant::now(), unfinished);
+        Ok(())
+    }
+
+    async fn await_nodes(&mut self) -> Result<()> {
+        let (mut remarked_at, mut remark) = (Instant::now(), Vec::new());
+        self.unfinished = vec!["the nodes have not said how far they are".into()];
+        loop {
+            self.unfinished = match status::survey(self.connection).await? {
+                Ok(survey) => describe_nodes(&survey, |report| progress(report, self.cutoff)),
+                Err(_) => {
+                    vec![format!("no node serves at {}", self.connection.servers_or_default().join(", "))]
+                }
+            };
+            if self.unfinished.is_empty() {
+                return Ok(());
+            }
+            if remarked_at.elapsed() >= if self.unfinished == remark { REMARK_GAPS.1 } else { REMARK_GAPS.0 }
+            {
+                self.unfinished.iter().for_each(|line| note!("{line}"));
+                (remarked_at, remark) = (Instant::now(), self.unfinished.clone());
+            }
+            tokio::time::sleep(POLL_GAP).await;
         }
-        tokio::time::sleep(POLL_GAP).await;
     }
 }
 

@@ -4,7 +4,7 @@ use std::io::{self, IsTerminal};
 
 use anyhow::{Result, ensure};
 use bytesize::ByteSize;
-use runnel_client::{Client, Topic, TopicChange};
+use runnel_client::{Client, Code, Error, Failure, Topic, TopicChange};
 use runnel_proto::name::DEFAULT;
 
 use super::connection::Connection;
@@ -41,12 +41,15 @@ pub enum Command {
         /// Remove a group, with its positions
         #[arg(long = "remove-group", value_name = "GROUP", value_delimiter = ',')]
         remove_groups: Vec<String>,
+        /// Remove a group without asking, even if it has unread messages
+        #[arg(long, short, requires = "remove_groups")]
+        yes: bool,
     },
     /// Remove a topic and all of its channels, read or not
     Delete {
         /// The topic's name
         name: String,
-        /// Don't ask first at a terminal
+        /// Don't ask first. Without a terminal, this is required
         #[arg(long, short)]
         yes: bool,
     },
@@ -133,13 +136,29 @@ pub async fn run(command: Command, connection: &Connection) -> Result<()> {
             connection.answer(format!("Topic {} is created.", settings.name), json::done())
         }
         Command::List => list(&client.topics().await?, connection),
-        Command::Set { settings, add_groups, remove_groups } => {
+        Command::Set { settings, add_groups, remove_groups, yes } => {
+            // A group that is added in the same change keeps every message that is held.
+            let keeps_all = |topic: &Topic| add_groups.iter().any(|it| topic.group(it.as_bytes()).is_none());
+            let name = &settings.name;
+            if !yes
+                && !remove_groups.is_empty()
+                && client.describe().await?.topic(name.as_bytes()).is_some_and(|topic| !keeps_all(topic))
+            {
+                for group in &remove_groups {
+                    if has_unread(client, name, group).await? {
+                        confirm(
+                            &format!("This gives up the messages in {name} that {group} has not read"),
+                            name,
+                        )?;
+                    }
+                }
+            }
             client.set_topic(settings.change(add_groups, remove_groups)).await?;
             connection.answer(format!("Topic {} is changed.", settings.name), json::done())
         }
         Command::Delete { name, yes } => {
-            if !yes && io::stdin().is_terminal() {
-                confirm_deletion(&name)?;
+            if !yes {
+                confirm(&format!("This removes every channel in {name}, with its unread messages"), &name)?;
             }
             connection.patiently(async || client.delete_topic(&name).await).await?;
             connection.answer(format!("Topic {name} is deleted."), json::done())
@@ -148,11 +167,26 @@ pub async fn run(command: Command, connection: &Connection) -> Result<()> {
     connection.with_client(calls).await
 }
 
-fn confirm_deletion(name: &str) -> Result<()> {
-    note!("This removes every channel in {name}, with its unread messages. Type the topic's name to go on:");
+async fn has_unread(client: &Client, topic: &str, group: &str) -> Result<bool, Failure> {
+    let mut listing = client.list(topic, "").unread_by(group);
+    while let Some(page) = listing.next_page().await? {
+        if !page.is_empty() {
+            return Ok(true);
+        }
+    }
+    Ok(false)
+}
+
+/// Asks for the topic's `name` at a terminal, and refuses without one.
+fn confirm(harm: &str, name: &str) -> Result<()> {
+    if !io::stdin().is_terminal() {
+        let message = format!("{harm}. Add --yes to go on");
+        return Err(Failure::Refused(Error::new(Code::BadRequest, message)).into());
+    }
+    note!("{harm}. Type the topic's name to go on:");
     let mut answer = String::new();
     io::stdin().read_line(&mut answer)?;
-    ensure!(answer.trim() == name, "nothing was deleted");
+    ensure!(answer.trim() == name, "nothing was changed");
     Ok(())
 }
 

@@ -1,8 +1,9 @@
 //! What the command line knows of turns: a conversation's answers are also in channels of another topic.
 
 use anyhow::{Result, anyhow};
-use runnel_client::{Channel, Client, Cluster, Code, Failure};
+use runnel_client::{Channel, Client, Cluster, Code, Failure, Topic};
 use runnel_proto::limits::MAX_NAME_BYTES;
+use serde::Deserialize;
 
 use super::connection::{Connection, Named};
 use crate::output::note;
@@ -24,12 +25,12 @@ pub async fn delete_with_outputs(
         outputs => outputs?,
     };
     let is_absent = |failure: &Failure| failure.code() == Code::NoSuchChannel;
-    match deletion.await {
-        Err(error) if outputs.is_empty() || !error.downcast_ref().is_some_and(is_absent) => {
-            return Err(error);
-        }
-        _ => {}
-    }
+    // An earlier run may have been cut short after the deletion.
+    let deleted = match deletion.await {
+        Err(error) if !error.downcast_ref().is_some_and(is_absent) => return Err(error),
+        Err(_) if !outputs.is_empty() => Ok(()),
+        deleted => deleted,
+    };
     for output in outputs {
         match connection.patiently(async || client.delete(&output, true).await).await {
             // Neither the exit status nor the JSON may call the command refused once it has had an effect.
@@ -45,14 +46,16 @@ pub async fn delete_with_outputs(
         .is_ok_and(|it| it.topic(named.topic.as_bytes()).is_some_and(|topic| topic.holds_turns))
     {
         let request = serde_json::json!({ "conversation": named.channel }).to_string();
-        if let Err(failure) = client.turns(&named.topic, u64::MAX).ask("unlist", &request).await {
+        if let Err(failure) = client.turns(&named.topic, u64::MAX).ask("unlist", &request).await
+            && deleted.is_ok()
+        {
             return Err(anyhow!(
                 "{} is deleted, but its name may still be in its folder's index: {failure}",
                 named.channel
             ));
         }
     }
-    Ok(())
+    deleted
 }
 
 /// Deletes a conversation whose topic has a feed, and reports that and its turns. Says whether it was such a one.
@@ -64,27 +67,42 @@ pub async fn delete_reporting(client: &Client, named: &Named, force: bool) -> Re
     Ok(client.turns(&named.topic, u64::MAX).ask("delete_reporting", &request).await? == "true")
 }
 
-/// Takes the names of conversations that have gone out of their folders' indexes. Says in which topics some may be
-/// left, and gives the time before which the others went.
-pub async fn compact_indexes(connection: &Connection) -> Result<(Vec<String>, u64)> {
-    let (mut shortfalls, mut gone_before) = (Vec::new(), u64::MAX);
-    let compact = async |client: &Client| {
-        let cluster = client.ready().await?;
-        for topic in
-            cluster.topics.iter().filter(|it| it.holds_turns && !cluster.is_named_for_outputs(&it.name))
-        {
-            let topic = &topic.name;
-            match client.turns(topic, u64::MAX).ask("compact_indexes", "{}").await {
-                Ok(began) => gone_before = gone_before.min(began.parse()?),
-                Err(failure) => shortfalls.push(format!(
+/// What has become of the names of expired and deleted conversations in their folders' indexes.
+#[derive(Deserialize)]
+pub struct Compacted {
+    /// Those that went before this time have been taken out.
+    pub began: u64,
+    pub has_dropped_names: bool,
+    /// One remark for each topic in which some may be left.
+    #[serde(skip)]
+    pub shortfalls: Vec<String>,
+}
+
+/// Takes the names of conversations that have gone out of the indexes of all topics.
+pub async fn compact_indexes(client: &Client) -> Result<Compacted> {
+    let mut all = Compacted { began: u64::MAX, has_dropped_names: false, shortfalls: Vec::new() };
+    let cluster = client.ready().await?;
+    for topic in cluster.topics.iter().filter(|it| has_conversations(&cluster, it)) {
+        let topic = &topic.name;
+        match client.turns(topic, u64::MAX).ask("compact_indexes", "{}").await {
+            Ok(answer) => {
+                let one: Compacted = serde_json::from_str(&answer)?;
+                all.began = all.began.min(one.began);
+                all.has_dropped_names |= one.has_dropped_names;
+            }
+            Err(failure) => {
+                all.has_dropped_names = true;
+                all.shortfalls.push(format!(
                     "the lists of the topic {topic} may still have names of expired conversations: {failure}"
-                )),
+                ));
             }
         }
-        Ok(())
-    };
-    connection.with_client(compact).await?;
-    Ok((shortfalls, gone_before))
+    }
+    Ok(all)
+}
+
+pub fn has_conversations(cluster: &Cluster, topic: &Topic) -> bool {
+    topic.holds_turns && !cluster.is_named_for_outputs(&topic.name)
 }
 
 /// Whether a topic has the events of another's turns.

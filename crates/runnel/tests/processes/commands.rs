@@ -430,7 +430,7 @@ async fn an_operator_creates_lists_changes_and_deletes_topics() {
     shell.run("send job hello --topic jobs").await.ok();
     assert_eq!(shell.run("consume job -t jobs -g agent -n 1 --raw").await.ok(), "hello\n");
     shell.run("consume job -t jobs").await.failed(REFUSED, "UNKNOWN_GROUP");
-    shell.run("topic delete jobs").await.ok();
+    shell.run("topic delete jobs --yes").await.ok();
     let left = shell.run("topic list --json").await.json_lines();
     assert_eq!(left.iter().map(|topic| &topic["name"]).collect::<Vec<_>>(), ["default", "streams"]);
 }

@@ -1,5 +1,7 @@
 //! What `cluster erase --archive` records, and what restores and prunes make of that.
 
+use std::time::Duration;
+
 use std::fs;
 
 use runnel_bench::cluster::disk;
@@ -155,7 +157,7 @@ async fn names_in(history: &History, topic: &str) -> Vec<Value> {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_conversation_s_answers_and_its_name_in_the_index_go_with_it_and_its_neighbours_stay_listed() {
-    for names in ["--channel ada/secret", "--prefix ada/s --topic chat"] {
+    for names in ["--channel ada/secret", "--starts-with ada/s --topic chat"] {
         let mut history = begin_conversations().await;
         let list = json!({ "folder": "ada/", "limit": 10 });
         ask_turns(&history.cluster.client().await, "list", list.clone()).await;
@@ -177,6 +179,13 @@ async fn a_conversation_s_answers_and_its_name_in_the_index_go_with_it_and_its_n
 #[tokio::test(flavor = "multi_thread")]
 async fn a_purge_of_a_topic_of_turns_deletes_their_answers_too() {
     let history = begin_conversations().await;
-    history.run("channel purge ada/s --topic chat --force").await.ok();
+    let client = history.cluster.client().await;
+    let output = Channel::new("ada/secret/7").in_topic("chat.output");
+    client.lease(output, Duration::from_secs(600)).await.unwrap();
+    let index = "read ada/.conversations --topic chat";
+    assert!(history.run(index).await.ok().contains("secret"));
+    history.run("channel purge --starts-with ada/s --topic chat --force").await.ok();
     assert_eq!(names_in(&history, "chat.output").await, ["ada/kept/7"]);
+    let listed = history.run(index).await.ok();
+    assert!(listed.contains("kept") && !listed.contains("secret"), "{listed}");
 }

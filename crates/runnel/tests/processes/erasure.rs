@@ -192,3 +192,36 @@ async fn a_purge_deletes_a_prefix_in_every_topic_and_spares_unread_messages_unle
     assert_eq!(cluster.run("channel list --topic third").await.ok(), "");
     assert!(!exists(&client, &unread).await && exists(&client, &other).await);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_prefix_that_ends_inside_a_name_is_refused() {
+    let cluster = Cluster::start(1);
+    let client = cluster.client().await;
+    let other = Channel::new("user12/trip");
+    client.send(&other, "x").await.unwrap();
+    for command in [
+        "channel purge user1 --force",
+        "cluster erase --archive archive --prefix user1",
+        "backup name-erased archive --backup 1 --prefix user1",
+    ] {
+        cluster.run(command).await.failed(2, "would also cover user12");
+    }
+    assert!(exists(&client, &other).await);
+    cluster.run("channel purge --starts-with user1 --force").await.ok();
+    assert!(!exists(&client, &other).await);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn no_change_of_a_topic_destroys_unread_messages_without_a_yes() {
+    let cluster = Cluster::start(1);
+    let (client, job) = (cluster.client().await, Channel::new("job").in_topic("jobs"));
+    cluster.run("topic create jobs --group agent,idle").await.ok();
+    cluster.run("topic set jobs --remove-group idle").await.ok();
+    client.send(&job, "x").await.unwrap();
+    cluster.run("topic delete jobs").await.failed(3, "--yes");
+    cluster.run("topic set jobs --remove-group agent").await.failed(3, "--yes");
+    cluster.run("topic set jobs --remove-group agent --add-group heir").await.ok();
+    assert_eq!(client.inspect(&job).await.unwrap().groups[0].unread, 1);
+    cluster.run("topic set jobs --remove-group heir --yes").await.ok();
+    cluster.run("topic delete jobs --yes").await.ok();
+}

@@ -377,20 +377,15 @@ async fn another_subject_gains_nothing_by_a_clients_id() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_worker_may_mark_its_topic_as_one_of_turns_once_and_change_nothing_else() {
+async fn only_an_administrator_marks_a_topic_as_one_of_turns() {
     let guarded = Guarded::start(1, &[]);
     let forever = TopicChange { history: Some(runnel_client::NEVER), ..topic("default") };
     guarded.cluster.client().await.set_topic(forever).await.unwrap();
     let mark = TopicChange { holds_turns: Some(true), ..topic("default") };
-    let user = guarded.client(&guarded.token("alice", &talk("alice/"))).await;
-    assert_refused(user.set_topic(mark.clone()).await, Code::Forbidden);
-
     let worker = guarded.client(&guarded.token("agent", &talk(""))).await;
-    assert_refused(worker.set_topic(TopicChange { idle: Some(1), ..mark.clone() }).await, Code::Forbidden);
-    worker.set_topic(mark.clone()).await.unwrap();
-    for change in [mark.clone(), TopicChange { holds_turns: Some(false), ..mark }] {
-        assert_refused(worker.set_topic(change).await, Code::Forbidden);
-    }
+    assert_refused(worker.set_topic(mark.clone()).await, Code::Forbidden);
+    let operator = guarded.client(&guarded.token("ops", &[on_prefix(Action::Admin, "default", "")])).await;
+    operator.set_topic(mark).await.unwrap();
 }
 
 #[tokio::test(flavor = "multi_thread")]

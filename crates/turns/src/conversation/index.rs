@@ -14,6 +14,8 @@
 //! only if it is marked `complete`. Otherwise it asks every shard, adds what is missing, and sets that mark.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures_channel::oneshot;
@@ -404,34 +406,53 @@ async fn compact(topic: &Topic, folder: &str, mut found_gone: BTreeSet<String>) 
     }
 }
 
-/// Takes the names of expired and deleted conversations out of every index of the topic, so that they can be erased.
-/// Gives the time at which it began, since it may miss what goes later.
-pub async fn compact_all(topic: Topic) -> Outcome<u64> {
-    let began = topic.io.inspect(topic.channel(TURNS_INDEX)).await.map(|info| info.time);
-    let folder_of = |channel: ChannelInfo| {
-        Some(str::from_utf8(&channel.name).ok()?.strip_suffix(TURNS_INDEX)?.to_owned())
-    };
-    let (topic, folders) = (&topic, topic.io.pick_channels(&topic.name, "", false, folder_of).await?);
-    let work = folders.into_iter().map(|folder| async move { drop_absent_names(topic, &folder).await });
-    // One folder's failure keeps no name in another.
-    stream::iter(work).buffer_unordered(AT_ONCE).fold(began, |all, one| ready(one.and(all))).await
+#[derive(Serialize)]
+pub struct Compacted {
+    /// The compaction may have missed what went after this time.
+    began: u64,
+    has_dropped_names: bool,
 }
 
+/// Takes the names of expired and deleted conversations out of every index of the topic, so that they can be erased.
+pub async fn compact_all(topic: Topic) -> Outcome<Compacted> {
+    let began = topic.io.inspect(topic.channel(TURNS_INDEX)).await.map(|info| info.time);
+    let folder_of = |channel: ChannelInfo| {
+        let folder = str::from_utf8(&channel.name).ok()?.strip_suffix(TURNS_INDEX)?;
+        Some((folder.to_owned(), channel.last_cold.is_some()))
+    };
+    let (topic, folders) = (&topic, topic.io.pick_channels(&topic.name, "", false, folder_of).await?);
+    // One folder's failure keeps no name in another. But while the bucket fails, each read from it takes seconds to be refused.
+    let is_bucket_failing = &AtomicBool::new(false);
+    let work = folders.into_iter().map(|(folder, is_cold)| async move {
+        if is_cold && is_bucket_failing.load(Relaxed) {
+            return Ok(false);
+        }
+        drop_absent_names(topic, &folder).await.inspect_err(|failure| {
+            is_bucket_failing.fetch_or(is_cold && failure.error().is_transient(), Relaxed);
+        })
+    });
+    let add = |all: Outcome<bool>, one: Outcome<bool>| ready(all.and_then(|all| Ok(one? || all)));
+    let has_dropped_names = stream::iter(work).buffer_unordered(AT_ONCE).fold(Ok(false), add).await?;
+    Ok(Compacted { began: began?, has_dropped_names })
+}
+
+/// Takes the names that have no conversation out of a folder's index, and says whether there were any.
+///
 /// An index that a compaction would leave with such names is deleted, and the next list rebuilds it. A full disk refuses
 /// a compaction, a trim spares what another group has yet to read, and an empty index still has its folder's name.
-async fn drop_absent_names(topic: &Topic, folder: &str) -> Outcome<()> {
+pub async fn drop_absent_names(topic: &Topic, folder: &str) -> Outcome<bool> {
     let leaves: Vec<_> = read(topic, folder).await?.entries.into_keys().collect();
     let (count, gone) = (leaves.len(), absent(topic, folder, leaves).await?);
     if gone.len() < count {
         if gone.is_empty() {
-            return Ok(());
+            return Ok(false);
         }
         unless(&[Code::DiskFull], compact(topic, folder, gone.clone()).await)?;
         if !read(topic, folder).await?.entries.keys().any(|leaf| gone.contains(leaf)) {
-            return Ok(());
+            return Ok(true);
         }
     }
-    delete_channel(topic, topic.channel(&index_of(folder))).await
+    delete_channel(topic, topic.channel(&index_of(folder))).await.map(|()| true)
 }
 
 /// Appends the entries, and trims the records that they were read from.

@@ -85,7 +85,9 @@ pub async fn close(io: &Io, output: Channel, mode: Mode) -> Outcome<Position> {
 pub async fn release(io: &Io, output: Channel, last: Position) {
     if let Ok(Reply::Leased(held)) = io.call(Operation::Lease(output.clone(), LEASE)).await {
         let commit = LeaseOperation::Hold(HoldOperation::Commit(last));
-        _ = io.call(Operation::Leased(output, Token(held.token), commit)).await;
+        _ = io.call(Operation::Leased(output.clone(), Token(held.token), commit)).await;
+        // The lease would outlast a deletion, and keep the conversation's name.
+        _ = io.call(Operation::Leased(output, Token(held.token), LeaseOperation::Detach)).await;
     }
 }
 

@@ -7,7 +7,7 @@ use runnel_model::channel::Key;
 use runnel_model::ids::ConnectionId;
 use runnel_proto::grants::{Action, Grants, Scope};
 use runnel_proto::name::{DEFAULT, TURNS_INDEX, or_default};
-use runnel_proto::wire::{Call, Cluster, Effects, TopicChange, admin, call, effects};
+use runnel_proto::wire::{Call, Cluster, Effects, admin, call, effects};
 use runnel_proto::{Code, Error};
 
 use crate::leader::context::{LeaderContext, too_many_calls};
@@ -33,7 +33,6 @@ fn check(grants: &Grants, cluster: &Cluster, call: &Call, kind: &call::Kind) -> 
         | Follow(_) | Lease(_) => return grants.check_consume(&call.group, channel),
         List(list) => (Action::Read, Scope::Prefix(&call.topic, &list.prefix)),
         Join(join) => return grants.check_consume(&call.group, Scope::Prefix(&call.topic, &join.prefix)),
-        Admin(admin) if is_worker_marking_turns(grants, cluster, admin.kind.as_ref()) => return Ok(()),
         Admin(admin) => (Action::Admin, scope_of(admin.kind.as_ref())),
         // Every client has been given the description.
         Describe(_) => return Ok(()),
@@ -67,16 +66,6 @@ fn is_for_turns(cluster: &Cluster, call: &Call) -> bool {
 pub fn needs_admin_to_trim(cluster: &Cluster, call: &Call, effects: &Effects) -> bool {
     effects.trim_through.is_some()
         && !(is_for_turns(cluster, call) && call.channel.ends_with(TURNS_INDEX.as_bytes()))
-}
-
-/// A server of turns seldom has `admin`, but must be able to protect its topic. It may do that only once, because
-/// every node hears of every change.
-fn is_worker_marking_turns(grants: &Grants, cluster: &Cluster, change: Option<&admin::Kind>) -> bool {
-    let Some(admin::Kind::SetTopic(change)) = change else { return false };
-    let (name, topic) = (change.name.clone(), change.name.as_bytes());
-    *change == TopicChange { name, holds_turns: Some(true), ..TopicChange::default() }
-        && cluster.topic(topic).is_some_and(|topic| !topic.holds_turns)
-        && grants.check_consume(DEFAULT.as_bytes(), Scope::Prefix(topic, b"")).is_ok()
 }
 
 fn scope_of(change: Option<&admin::Kind>) -> Scope<'_> {
