@@ -874,3 +874,12 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [3013](3013-the-last-check-of-the-bug-round.md) The last check of the promises after the fixes.
 - [3420](3420-a-time-has-come-when-most-clocks-have-reached-it.md) A time has come when most members' clocks have reached it.
 - [3421](3421-a-gap-destroys-nothing.md) A gap that no monotonic clock has measured destroys nothing.
+- [4560](4560-streams-and-dying-workers-stopped-erasure.md) While answers were streamed and deleted, or workers died in channels that expire, no node finished an erasure.
+- [4562](4562-a-purged-name-stayed-in-an-index-or-a-lease.md) A purge left names in a folder's index and under a worker's lease, and a failing bucket held up `cluster erase`.
+- [4563](4563-commands-destroyed-more-than-they-were-told.md) `channel purge user1` took `user12`, an erasure took the feed's events, and a topic was deleted without a yes.
+- [4564](4564-a-name-hid-reads-and-a-consumer-changed-a-topic.md) A client named `metrics` had no lines in the audit log, and a `consume` token could mark any topic for turns.
+- [4565](4565-a-salvage-s-record-stopped-restores.md) A salvage without the archive's key, or one that was never ordered, had every later restore refused.
+- [4566](4566-releases-did-not-see-each-other-s-backups.md) An undone upgrade's backup passed for the newest, and `34fe1255` restored past later backups and erasures.
+- [4567](4567-a-restore-lost-what-its-plan-had-not-named.md) With `--accept-data-loss`, files that vanished after the plan became damaged messages in silence.
+- [4568](4568-replaced-machines-went-on-serving.md) After a restore onto other addresses, the old machines came back and acknowledged messages.
+- [4569](4569-a-quiet-shard-s-backup-had-what-had-expired.md) A backup went by a shard's last entry, and so revived channels that had expired since.

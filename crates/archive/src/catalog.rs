@@ -15,7 +15,7 @@ pub enum State {
     Complete,
     /// It lacks shards or messages, or may.
     Incomplete,
-    /// A backup with a lower number has a later state, or is of a cluster that has replaced this one's.
+    /// A backup with a lower number or of an earlier release has a later state, or is of a cluster that has replaced this one's.
     Outdated,
     /// Its manifest is damaged, one of its files is missing, or the last check has found damage.
     Damaged,
@@ -84,6 +84,7 @@ impl Catalog {
         });
         let has_lost_any = read.iter().any(|it| !it.as_ref().is_ok_and(|it| it.outline.is_some()));
         let plans = if has_lost_any { archive.plans()?.intact } else { Vec::new() };
+        let earlier_releases = ordering::EarlierReleases::of(read.iter().flatten());
         let (mut backups, mut unreadable) = (Vec::with_capacity(read.len()), None);
         // The error may pass, so it stands unless a backup is known to have a later state.
         let mut failure = None;
@@ -96,6 +97,7 @@ impl Catalog {
                 listed => listed?,
             };
             match listed.outline.as_ref().map(|it| ordering::why_outdated(it, &backups, &plans)) {
+                _ if earlier_releases.have_undone(&listed) => listed.state = State::Outdated,
                 Some(Some(_)) => listed.state = State::Outdated,
                 Some(None) => failure = None,
                 None => {}

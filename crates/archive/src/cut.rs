@@ -34,6 +34,8 @@ pub struct ClusterCut {
     /// Everything that was acknowledged before this time of the nodes' clocks is in the cut.
     pub taken_at: u64,
     pub shards: Vec<ShardCut>,
+    /// Every member has shown its description.
+    pub has_heard_all: bool,
     _keep_alives: JoinSet<()>,
 }
 
@@ -79,6 +81,8 @@ pub async fn take_cut(
     // Nobody is paused unless that is likely to be of use.
     let leaders = attempt.repeat_until(Kind::Prepare, |attempt| attempt.shards_at(Stage::Prepared)).await?;
     let taken_at = attempt.median_time();
+    let has_heard_all =
+        attempt.cluster.members.iter().all(|it| attempt.nodes.iter().any(|node| node.address == it.address));
     attempt.nodes.retain(|node| leaders.iter().any(|shard| shard.address == node.address));
 
     attempt.step(Kind::Pause, pause_limit).await?;
@@ -96,6 +100,7 @@ pub async fn take_cut(
         id: attempt.id,
         taken_at,
         shards,
+        has_heard_all,
         _keep_alives: attempt.nodes.into_iter().map(keep_alive).collect(),
     })
 }

@@ -6,6 +6,7 @@ use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, UNIX_EPOCH};
 
 use parking_lot::Mutex;
+use runnel_proto::versions::FIRST_ROLLING_FORMAT;
 use runnel_proto::wire::Cluster;
 
 use crate::archive::{IdentityTag, backup_folder, backup_number, backup_of, manifest_file};
@@ -14,7 +15,7 @@ use crate::cold::PackCopies;
 use crate::erasures::last_erasure_number;
 use crate::format::{Manifest, ShardManifest};
 use crate::ordering::{why_older, why_refused};
-use crate::{Archive, Error};
+use crate::{Archive, Error, earlier_releases};
 
 /// How a backup is taken, from whatever source.
 #[derive(Clone, Copy, Debug, Default)]
@@ -159,7 +160,7 @@ impl<'a> Draft<'a> {
                 later.name
             )));
         }
-        let mut sizes = catalog.files;
+        let mut sizes = catalog.files.clone();
         if let Some(file) = manifest.files().find(|file| sizes.get(&file.name) != Some(&file.bytes)) {
             return Err(Error::damaged(
                 &objects.path(&file.name),
@@ -175,9 +176,13 @@ impl<'a> Draft<'a> {
             shard.branch = 1;
         }
         manifest.follows_erasure = self.options.follows_erasure;
+        if manifest.follows_erasure || manifest.cluster.stamp() > FIRST_ROLLING_FORMAT {
+            earlier_releases::shut_out(self.archive, &catalog)?;
+        }
         // An upload that has failed may still take effect, and the manifest must then find its files.
         self.may_have_manifest = true;
         self.archive.write_sealed(&manifest_file(&self.name), &manifest, manifest.cluster.stamp())?;
+        earlier_releases::show_backup(self.archive, &catalog, &self.name)?;
         Ok(Taken {
             name: self.name.clone(),
             manifest,

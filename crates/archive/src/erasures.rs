@@ -12,7 +12,7 @@ use runnel_proto::versions::FIRST_ROLLING_FORMAT;
 use crate::archive::{backup_identity, backup_number};
 use crate::catalog::{Catalog, Listed, State};
 use crate::format::{Erasure, Names};
-use crate::{Archive, Error};
+use crate::{Archive, Error, earlier_releases};
 
 const ERASURES: &str = "erasures";
 
@@ -110,6 +110,7 @@ pub fn record_erasure(archive: &Archive, backup: &str, names: Names) -> Result<(
     let outdated = catalog.backups.iter().filter(|it| it.state == State::Outdated && precedes(it, backup));
     let covered_backups = outdated.map(|it| it.name.clone()).collect();
     let record = Erasure { id: rand::random(), backup: backup.into(), names, covered_backups };
+    earlier_releases::shut_out(archive, &catalog)?;
     let formats = catalog.backups.iter().flat_map(|it| &it.outline).map(|it| it.cluster.stamp());
     archive.write_sealed(&record_file(backup), &record, formats.fold(FIRST_ROLLING_FORMAT, u32::max))
 }

@@ -9,6 +9,9 @@ pub enum Error {
     /// The command can't work as it was given, and has changed nothing.
     #[error("{0}")]
     Refused(String),
+    /// A file is sealed with another key than the given one, or only one of the two has a key.
+    #[error("{0}")]
+    OtherKey(String),
     /// A file of the archive is not as it was written.
     #[error("the backup is damaged: {} {why}. Use another copy of the archive or another backup, or restore what is intact with --accept-data-loss", path.display())]
     Damaged {

@@ -162,7 +162,7 @@ pub struct DamagedMessage {
 }
 
 /// Where some compressed and encrypted bytes lie.
-#[derive(Clone, Copy, PartialEq, Message)]
+#[derive(Clone, Copy, PartialEq, Eq, Hash, Message)]
 pub struct Blob {
     /// A place in [`ShardManifest::files`].
     #[prost(uint32, tag = "1")]
@@ -244,7 +244,7 @@ pub struct Plan {
     /// Formats 6 and 7 left out the channels that these backups lack. Such a plan is refused.
     #[prost(string, repeated, tag = "5")]
     pub later_backups: Vec<String>,
-    /// A message whose extent is damaged is restored as a tombstone.
+    /// The operator has accepted the loss of `lost_blocks` and `lost_extents`. Any other damage fails a restore.
     #[prost(bool, tag = "6")]
     pub accepts_loss: bool,
     /// Damaged blocks, whose channels every node leaves out.
@@ -259,6 +259,9 @@ pub struct Plan {
     /// The backups of the erasures whose names were unknown, and whose channels the operator has let return.
     #[prost(string, repeated, tag = "10")]
     pub undone_erasures: Vec<String>,
+    /// Damaged extents, whose messages are restored as tombstones.
+    #[prost(message, repeated, tag = "11")]
+    pub lost_extents: Vec<Blob>,
 }
 
 /// What an operator has had erased from some backups.
@@ -304,7 +307,7 @@ pub struct Salvage {
     /// The cluster's version when this was written.
     #[prost(uint64, tag = "3")]
     pub version: u64,
-    /// This was written after the salvage, and not before it.
+    /// This was written after the salvage, or once it was known not to have been ordered.
     #[prost(bool, tag = "4")]
     pub is_finished: bool,
 }

@@ -1,9 +1,12 @@
 //! Keeps an older state from passing for an archive's newest backup, since restores and prunes go by the backups' numbers.
 
+use std::collections::BTreeMap;
+
 use runnel_engine::offline::GENERATION_LEAP;
 
 use crate::archive::{IdentityTag, backup_identity, backup_second};
 use crate::catalog::{Listed, State};
+use crate::earlier_releases::is_of_earlier_release;
 use crate::format::{Manifest, Plan, ShardManifest};
 
 /// Why a stored backup must not pass for newer than the `earlier` ones, if that is so. Only format 6 has written such backups.
@@ -13,6 +16,32 @@ pub fn why_outdated(backup: &Manifest, earlier: &[Listed], plans: &[Plan]) -> Op
         let is_later = backup.is_online || is_dated_after(last, backup, earlier);
         (!is_later || was_replaced_before(last, backup, plans)).then(|| may_be_later(last))
     })
+}
+
+/// For each cluster, the latest time of its logs in any backup of formats 6 and 7. Those number their backups without regard to
+/// later releases'.
+pub struct EarlierReleases(BTreeMap<u64, u64>);
+
+impl EarlierReleases {
+    pub fn of<'a>(backups: impl Iterator<Item = &'a Listed>) -> EarlierReleases {
+        let mut times = BTreeMap::new();
+        for backup in backups.filter(|it| is_of_earlier_release(&it.name)).flat_map(|it| &it.outline) {
+            let time = times.entry(backup.cluster.id).or_default();
+            *time = last_time(backup).max(*time);
+        }
+        EarlierReleases(times)
+    }
+
+    /// Whether the cluster has gone back to one of them after this backup. Within one history, a log's time never goes back.
+    pub fn have_undone(&self, backup: &Listed) -> bool {
+        let is_before = |it: &Manifest| self.0.get(&it.cluster.id).is_some_and(|&time| last_time(it) < time);
+        !is_of_earlier_release(&backup.name) && backup.outline.as_ref().is_some_and(is_before)
+    }
+}
+
+/// That of the last entry in any shard. A backup without any can't be dated by its logs.
+fn last_time(backup: &Manifest) -> u64 {
+    backup.shards.iter().map(|shard| shard.time).max().filter(|&time| time != 0).unwrap_or(backup.taken_at)
 }
 
 /// Why a new backup must not be added after the `earlier` ones, if that is so.
@@ -122,6 +151,27 @@ mod tests {
         assert!(!is_refused(with_doubt, [(60, 4), (49, 4)]));
         assert!(is_refused(with_doubt, [(50, 3), (49, 3)]));
         assert!(is_refused([(50, 3), (50, 3)], [(60, 4), (49, 4)]));
+    }
+
+    #[test]
+    fn the_backups_of_an_upgrade_that_was_undone_are_outdated() {
+        let listed = |(name, time): (&str, u64)| {
+            let outline = Some(Manifest {
+                shards: vec![ShardManifest { time, ..Default::default() }],
+                ..Default::default()
+            });
+            Listed { name: name.into(), state: State::Complete, outline }
+        };
+        let backups = [
+            ("000001-19700101T000001Z-0001", 10),
+            ("000002-19700101T000002Z-0002-0123456789ab", 20),
+            ("000002-19700101T000004Z-0004", 40),
+            ("000003-19700101T000003Z-0003-0123456789ab", 30),
+            ("000004-19700101T000005Z-0005-0123456789ab", 40),
+        ]
+        .map(listed);
+        let earlier = EarlierReleases::of(backups.iter());
+        assert_eq!(backups.map(|it| earlier.have_undone(&it)), [false, true, false, true, false]);
     }
 
     #[test]

@@ -13,10 +13,10 @@ use crate::archive::BACKUPS;
 use crate::catalog::Catalog;
 use crate::cold::restore_packs;
 use crate::erasures::Erasures;
-use crate::format::{Blob, Home, Plan};
+use crate::format::{Home, Plan};
 use crate::selection::Selection;
 use crate::succession::Predecessors;
-use crate::{Archive, Error};
+use crate::{Archive, Damage, Error};
 
 const PLANS: &str = "plans";
 const ENDPOINT_VARIABLES: [&str; 3] = ["AWS_ENDPOINT_URL_S3", "AWS_ENDPOINT_URL", "AWS_ENDPOINT"];
@@ -39,10 +39,8 @@ pub struct RestoreOptions {
     pub unerase: bool,
     /// The new cluster's bucket, if that is not the old one's.
     pub bucket: Option<String>,
-    /// See [`Plan::accepts_loss`].
-    pub accepts_loss: bool,
-    /// See [`Plan::lost_blocks`]. [`assess`](crate::assess) finds them.
-    pub lost_blocks: Vec<Blob>,
+    /// What the operator gives up, as [`assess`](crate::assess) has found it.
+    pub accepted_damage: Option<Damage>,
 }
 
 /// Every plan of an archive.
@@ -84,6 +82,8 @@ pub fn plan(
     cluster.bucket = options.bucket.unwrap_or(cluster.bucket);
     cluster.backed_up_at = manifest.taken_at.min(now).max(1);
     cluster.replace(replaced);
+    let (accepts_loss, damage) =
+        (options.accepted_damage.is_some(), options.accepted_damage.unwrap_or_default());
     let plan = Plan {
         backup: backup.into(),
         cluster,
@@ -92,11 +92,12 @@ pub fn plan(
         later_backups: Vec::new(),
         erasures: erased.named.iter().map(|it| it.id).collect(),
         undone_erasures: if options.unerase { erased.unnamed.clone() } else { Vec::new() },
-        accepts_loss: options.accepts_loss,
-        lost_blocks: options.lost_blocks,
+        accepts_loss,
+        lost_blocks: damage.lost_blocks.clone(),
+        lost_extents: damage.lost_extents.clone(),
         home: Some(archive.home()?),
     };
-    restore_packs(archive, &Selection::of(archive, &plan, erased)?, &plan)?;
+    restore_packs(archive, &Selection::of(archive, &plan, erased)?, &plan, &damage)?;
     archive.write_sealed(&plan_file(&plan.name()), &plan, plan.cluster.stamp()).map_err(|error| {
         Error::Refused(format!("the plan can't be recorded in the archive, which must be writable: {error}"))
     })?;
@@ -196,7 +197,7 @@ impl Archive {
     }
 }
 
-fn plan_file(name: &str) -> String {
+pub(crate) fn plan_file(name: &str) -> String {
     format!("{PLANS}/{name}")
 }
 

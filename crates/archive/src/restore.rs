@@ -5,6 +5,7 @@
 //! it **claims** its node in the archive, with a random number that it keeps. So only one folder ever becomes that node, and it
 //! knows its own claim when the restore is run again.
 
+use std::collections::{BTreeSet, HashSet};
 use std::io::Write;
 use std::path::Path;
 use std::sync::mpsc;
@@ -22,7 +23,7 @@ use runnel_store::{Folder, Identity, Loader, Opened, Options, Store};
 use crate::catalog::Catalog;
 use crate::erasures::Erasures;
 use crate::folders::{create_folder, is_ignored, names, sync_folder};
-use crate::format::{Plan, ShardManifest};
+use crate::format::{Blob, Plan, ShardManifest};
 use crate::selection::Selection;
 use crate::shard_reader::{Item, check_block, read_messages, read_summary};
 use crate::{Archive, Error};
@@ -62,12 +63,21 @@ pub fn restore(archive: &Archive, plan: &Plan, address: &str, data: &Path) -> Re
         return Err(restored_before(plan, address));
     }
 
+    let identity = Identity {
+        disk: member.founding_disk,
+        secret: rand::random(),
+        address: member.address.clone(),
+        cluster: Some(plan.cluster.clone()),
+        replaced_addresses: replaced_addresses(archive, &catalog, plan)?,
+        ..Identity::default()
+    };
+
     create_folder(data)?;
     let folder = Folder::lock(&unfinished).map_err(Error::folder(data))?;
     remove_parts(data)?;
     remove_parts(&unfinished)?;
     let clean_up = || fs::remove_dir_all(&unfinished).map_err(Error::io(&unfinished));
-    if let Err(error) = build(archive, &selection, plan, member, &folder, data) {
+    if let Err(error) = build(archive, &selection, plan, (node, &identity), &folder, data) {
         _ = if read_claim(&unfinished).is_some() { remove_parts(&unfinished) } else { clean_up() };
         return Err(error);
     }
@@ -80,6 +90,15 @@ pub fn restore(archive: &Archive, plan: &Plan, address: &str, data: &Path) -> Re
         sync_folder(data)?;
     }
     clean_up().and_then(|()| sync_folder(data))
+}
+
+/// Where the archive knows of nodes of the clusters that a plan replaces.
+fn replaced_addresses(archive: &Archive, catalog: &Catalog, plan: &Plan) -> Result<Vec<String>, Error> {
+    let (plans, backups) = (archive.plans()?.intact, catalog.backups.iter().flat_map(|it| &it.outline));
+    let clusters = backups.map(|it| &it.cluster).chain(plans.iter().map(|it| &it.cluster));
+    let members = clusters.filter(|it| plan.cluster.replaced_ids.contains(&it.id)).flat_map(|it| &it.members);
+    let addresses = BTreeSet::from_iter(members.map(|member| member.address.clone()));
+    Ok(addresses.into_iter().filter(|address| plan.cluster.member_at(address).is_none()).collect())
 }
 
 fn read_claim(unfinished: &Path) -> Option<String> {
@@ -151,19 +170,12 @@ fn build(
     archive: &Archive,
     selection: &Selection,
     plan: &Plan,
-    member: &Member,
+    (node, identity): (NodeId, &Identity),
     folder: &Folder,
     data: &Path,
 ) -> Result<(), Error> {
-    let (failed, node, cluster) = (Error::folder(data), NodeId(member.id), &plan.cluster);
-    let identity = Identity {
-        disk: member.founding_disk,
-        secret: rand::random(),
-        address: member.address.clone(),
-        cluster: Some(cluster.clone()),
-        ..Identity::default()
-    };
-    folder.save_identity(&identity).map_err(&failed)?;
+    let (failed, cluster) = (Error::folder(data), &plan.cluster);
+    folder.save_identity(identity).map_err(&failed)?;
     let options = Options { chunk_bytes: CHUNK_BYTES, ..Options::default() };
     let Opened { store, mut buffer, mut writer, .. } = folder.open(options).map_err(&failed)?;
     offline::note_refounded_replicas(cluster, node, &mut buffer);
@@ -213,15 +225,21 @@ fn load(
     summary.is_newly_restored = plan.home.is_some();
     summary.is_at_backup_time = true;
     loader.summary(&summary).map_err(&failed)?;
+    let lost_extents = HashSet::<&Blob>::from_iter(&plan.lost_extents);
     read_messages(archive, shard, channels, |item| match item {
         Item::Channel(key, record) => loader.record(key, record).map_err(&failed),
         Item::Message(seq, message) => loader.message(seq, message).map_err(&failed),
-        Item::Damaged(channel, extent, _) if plan.accepts_loss => {
+        Item::Damaged(channel, extent, _) if lost_extents.contains(&extent.blob) => {
             let mut tombstone = Vec::new();
             Stored::encode_content(&mut tombstone, channel.key().topic, &channel.name, shard.time, &[]);
             let mut seqs = extent.first..extent.first + extent.count;
             seqs.try_for_each(|seq| loader.message(seq, &tombstone)).map_err(&failed)
         }
+        Item::Damaged(.., Error::Damaged { path, why }) if plan.accepts_loss => Err(Error::Refused(format!(
+            "{} {why}, and plan {} has not given that up. Use another copy of the file, or make a new plan",
+            path.display(),
+            plan.name()
+        ))),
         Item::Damaged(.., error) => Err(error),
     })?;
     loader.finish().map_err(&failed)

@@ -69,13 +69,14 @@ pub fn unseal<T: Message + Default>(bytes: &[u8], key: Option<&ArchiveKey>, path
         );
         return Err(refused(&why));
     }
+    let other_key = |why: &str| Error::OtherKey(format!("{} {why}", path.display()));
     let malformed = || Error::damaged(path, "can't be decoded");
     match (body.split_first(), key) {
         (Some((&PLAIN, message)), None) => T::decode(message).map_err(|_| malformed()),
-        (Some((&PLAIN, _)), Some(_)) => Err(refused(
+        (Some((&PLAIN, _)), Some(_)) => Err(other_key(
             "is not encrypted. Leave out --key-file, or begin another archive for encrypted backups",
         )),
-        (Some((&ENCRYPTED, _)), None) => Err(refused("is encrypted. Give its key with --key-file")),
+        (Some((&ENCRYPTED, _)), None) => Err(other_key("is encrypted. Give its key with --key-file")),
         (Some((&ENCRYPTED, rest)), Some(key)) => {
             let (nonce, sealed) = rest.split_first_chunk().ok_or_else(malformed)?;
             let mut sealed = sealed.to_vec();
@@ -84,7 +85,7 @@ pub fn unseal<T: Message + Default>(bytes: &[u8], key: Option<&ArchiveKey>, path
                 Aad::from(format),
                 &mut sealed,
             );
-            T::decode(&*opened.map_err(|_| refused("was encrypted with another key"))?)
+            T::decode(&*opened.map_err(|_| other_key("was encrypted with another key"))?)
                 .map_err(|_| malformed())
         }
         _ => Err(malformed()),

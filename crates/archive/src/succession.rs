@@ -121,10 +121,32 @@ fn unordered(archive: &Archive, what: &str, remedy: &str) -> Error {
 impl Archive {
     /// Records that a salvage of `before` is about to be ordered, and then again with the description that it has led to.
     pub fn record_salvage(&self, before: &Cluster, salvaged: Option<&Cluster>) -> Result<(), Error> {
-        let (cluster_id, epoch, version) = (before.id, before.epoch, salvaged.unwrap_or(before).version);
-        let earlier = self.salvages()?.remove(&(cluster_id, epoch)).unwrap_or_default();
-        let number = earlier.keys().next_back().map_or(0, |last| last + 1);
-        let record = Salvage { cluster_id, epoch, version, is_finished: salvaged.is_some() };
+        // Reading the manifests proves the key.
+        Catalog::read(self)?;
+        let number = self.last_salvage(before)?.map_or(0, |(last, _)| last + 1);
+        self.write_salvage(before, number, salvaged)
+    }
+
+    /// The number of the cluster's last record in its present epoch, if that is of a salvage which was begun and not finished.
+    pub(crate) fn unfinished_salvage(&self, cluster: &Cluster) -> Result<Option<u64>, Error> {
+        Ok(self.last_salvage(cluster)?.filter(|(_, it)| !it.is_finished).map(|(number, _)| number))
+    }
+
+    /// Records that the salvage with this number was never ordered, since every member has been seen in its epoch since.
+    pub(crate) fn call_off_salvage(&self, cluster: &Cluster, number: u64) -> Result<(), Error> {
+        match self.unfinished_salvage(cluster)? == Some(number) {
+            true => self.write_salvage(cluster, number + 1, Some(cluster)),
+            false => Ok(()),
+        }
+    }
+
+    fn last_salvage(&self, cluster: &Cluster) -> Result<Option<(u64, Salvage)>, Error> {
+        Ok(self.salvages()?.remove(&(cluster.id, cluster.epoch)).and_then(|mut records| records.pop_last()))
+    }
+
+    fn write_salvage(&self, before: &Cluster, number: u64, after: Option<&Cluster>) -> Result<(), Error> {
+        let (cluster_id, epoch, version) = (before.id, before.epoch, after.unwrap_or(before).version);
+        let record = Salvage { cluster_id, epoch, version, is_finished: after.is_some() };
         self.write_sealed(
             &format!("{SALVAGES}/{cluster_id:016x}-{epoch:016x}-{number:x}"),
             &record,
@@ -132,15 +154,18 @@ impl Archive {
         )
     }
 
-    /// A damaged record counts as that of an unfinished salvage.
-    fn salvages(&self) -> Result<Salvages, Error> {
+    /// A damaged record counts as that of an unfinished salvage. So does one that an earlier release has written without the
+    /// archive's key.
+    pub(crate) fn salvages(&self) -> Result<Salvages, Error> {
         let mut salvages = Salvages::new();
         for name in self.objects.children(SALVAGES)? {
             let numbers = Vec::from_iter(name.split('-').map(|part| u64::from_str_radix(part, 16)));
             let [Ok(cluster_id), Ok(epoch), Ok(number)] = numbers[..] else { continue };
             let record = match self.read_sealed::<Salvage>(&format!("{SALVAGES}/{name}")) {
                 Ok(record) if (record.cluster_id, record.epoch) == (cluster_id, epoch) => record,
-                Ok(_) | Err(Error::Damaged { .. }) => Salvage { cluster_id, epoch, ..Salvage::default() },
+                Ok(_) | Err(Error::Damaged { .. } | Error::OtherKey(_)) => {
+                    Salvage { cluster_id, epoch, ..Salvage::default() }
+                }
                 Err(error) => return Err(error),
             };
             salvages.entry((cluster_id, epoch)).or_default().insert(number, record);

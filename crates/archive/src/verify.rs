@@ -5,6 +5,7 @@ use std::path::PathBuf;
 
 use parking_lot::Mutex;
 use rayon::prelude::*;
+use runnel_model::cold::PackId;
 
 use crate::archive::damage_mark;
 use crate::catalog::{Catalog, State};
@@ -15,7 +16,7 @@ use crate::shard_reader::{Item, check_block, read_block, read_messages};
 use crate::{Archive, Error, READING_THREADS, with_threads};
 
 /// What has happened to a backup's files since it was written.
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub struct Damage {
     /// The damaged files, and what is wrong with each.
     pub files: BTreeMap<PathBuf, &'static str>,
@@ -23,6 +24,10 @@ pub struct Damage {
     pub lost_blocks: Vec<Blob>,
     /// How many channels those have.
     pub lost_channels: u64,
+    /// The extents whose messages can't be restored.
+    pub lost_extents: Vec<Blob>,
+    /// The same for cold history, by pack and offset.
+    pub lost_cold_extents: BTreeSet<(PackId, u32)>,
 }
 
 impl Damage {
@@ -39,6 +44,8 @@ impl Damage {
 pub fn verify(archive: &Archive, catalog: &Catalog, name: &str) -> Result<Manifest, Error> {
     let manifest = verify_listed(archive, catalog, name, &mut BTreeSet::new())?;
     Erasures::read(archive)?.covering(catalog, &catalog.since(name)?[0]).require_names(&[])?;
+    archive.plans()?;
+    archive.salvages()?;
     Ok(manifest)
 }
 
@@ -132,6 +139,7 @@ fn assess_shard(
         read_messages(archive, &written, block.channels.into_iter().map(Ok), |item| match item {
             Item::Damaged(channel, extent, error) => {
                 shard.note_lost(channel, extent.first, extent.count);
+                damage.lock().lost_extents.push(extent.blob);
                 damage.lock().note(error)
             }
             Item::Channel(..) | Item::Message(..) => Ok(()),

@@ -59,8 +59,7 @@ impl Backlogs {
         }
         if !walked.is_empty()
             && let Ok(walking) = self.walking.clone().try_lock_owned()
-            && let Ok(client) =
-                config.client.clone().name("metrics").cluster_id(config.vitals.cluster_id()).build()
+            && let Ok(client) = config.client_for("metrics").cluster_id(config.vitals.cluster_id()).build()
         {
             let (backlogs, places) = (self.clone(), Vec::from_iter(walked.keys().cloned()));
             tokio::spawn(async move {

@@ -55,6 +55,8 @@ pub struct Config {
     pub data: PathBuf,
     /// How streams and the console reach the cluster.
     pub client: runnel_client::Builder,
+    /// What tells the leaders' audit logs that a client is this server's.
+    pub gateway_key: runnel_node::GatewayKey,
     /// With this, it speaks only HTTPS.
     pub tls: Option<Arc<Credentials>>,
     /// With these, streams need a token, and the console and the metrics an admin's.
@@ -68,6 +70,13 @@ pub struct Config {
     pub max_connections: usize,
     /// Set when the node is to stop. Live reads then end.
     pub stop: Arc<AtomicBool>,
+}
+
+impl Config {
+    /// For one of this server's clients of the cluster.
+    fn client_for(&self, purpose: &str) -> runnel_client::Builder {
+        self.client.clone().name(self.gateway_key.client_name(purpose))
+    }
 }
 
 /// Serves until the process ends.
@@ -145,7 +154,7 @@ fn routes(config: Arc<Config>, connection_table: Arc<ConnectionTable>, threads: 
     let backlogs = Extension(Arc::new(backlogs::Backlogs::default()));
     let metrics =
         get(metrics::scrape).layer((Extension(tally.clone()), Extension(connection_table), backlogs));
-    let api = console::api(console::Pollers::new(config.client.clone(), config.vitals.clone()))
+    let api = console::api(console::Pollers::new(config.client_for("console"), config.vitals.clone()))
         .layer(from_fn_with_state(config.clone(), access::check_console))
         .layer(admins_only.clone());
     let streams = streams::Streams::new(config.clone(), tally, threads);

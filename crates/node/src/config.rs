@@ -67,6 +67,8 @@ pub struct Config {
     pub token_keys: Option<Arc<Verifier>>,
     /// Where it reports administrators' calls and refusals of rights.
     pub audit_log: Option<Arc<crate::AuditLog>>,
+    /// By this, the nodes' audit logs know the clients of its HTTP server.
+    pub gateway_key: crate::GatewayKey,
     /// What each client may ask.
     pub per_connection: PerConnection,
 }

@@ -98,6 +98,9 @@ pub struct Greeting {
     /// From a member: it understands [packed frames](runnel_cluster::packing).
     #[prost(bool, tag = "4130")]
     pub unpacks: bool,
+    /// From a member: the hash of its [`GatewayKey`](crate::GatewayKey).
+    #[prost(bytes = "vec", tag = "4560")]
+    pub gateway: Vec<u8>,
 }
 
 impl Greeting {

@@ -74,6 +74,7 @@ pub struct Network {
     is_knocked_at: bool,
     tls: Option<Arc<Credentials>>,
     audit_log: Option<Arc<crate::AuditLog>>,
+    gateway: crate::gateway_key::Fingerprint,
     limits: Limits,
     room: Room,
     sockets: Arc<crate::Sockets>,
@@ -132,6 +133,8 @@ impl Network {
         clock: StepClock,
         report_dial: impl Fn(Dialled) + Send + Sync + 'static,
     ) -> io::Result<Network> {
+        let gateway = config.gateway_key.fingerprint();
+        config.audit_log.iter().for_each(|log| log.note_gateway(node, &gateway));
         let own_ip = listener.local_addr()?.ip();
         let mut listener = config.tls.is_none().then(|| TcpListener::from_std(listener));
         listener
@@ -143,6 +146,7 @@ impl Network {
             is_knocked_at: false,
             tls: config.tls.clone(),
             audit_log: config.audit_log.clone(),
+            gateway,
             limits: config.limits,
             room: config.limits.room(config.tls.is_some(), 0),
             sockets: config.vitals.sockets(),

@@ -14,7 +14,7 @@ use crate::founding::{self, Aim, Found};
 use crate::greeting::Greeting;
 use crate::kept_damage::{DamageWatch, KeptDamage};
 use crate::membership::Membership;
-use crate::{Config, Error, engine, growth};
+use crate::{Config, Error, engine, growth, predecessors};
 
 /// What outlasts a disk that is set aside.
 pub struct Process<'a> {
@@ -138,6 +138,8 @@ impl<'a> Process<'a> {
         let (listener, folder, config) = (self.listener.try_clone()?, self.folder, self.config);
         let (to_remember, changes) = crossbeam_channel::unbounded();
         let own_ip = listener.local_addr()?.ip();
+        let replaced = &identity.replaced_addresses;
+        let _calls = predecessors::keep_calling(replaced, (&latest).into(), own_ip, config.tls.clone())?;
         let mut membership = Membership::new(config, node, own_ip, latest, to_remember, run, self.began);
         let stamp = membership.stamp.clone();
         let remember = || {

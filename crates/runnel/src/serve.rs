@@ -498,6 +498,7 @@ fn serve_http(
         client,
         token_keys: node.token_keys.clone(),
         audit_log: node.audit_log.clone(),
+        gateway_key: node.gateway_key.clone(),
         open_metrics: settings.open_metrics,
         max_connections: settings
             .max_http_connections
@@ -538,6 +539,7 @@ fn configure(settings: Settings) -> Result<runnel_node::Config> {
         limits: settings.limits(),
         token_keys: settings.verifier()?,
         audit_log: None,
+        gateway_key: Default::default(),
         per_connection: settings.per_connection(),
         listen: settings.listen.unwrap_or_else(|| DEFAULT_LISTEN.into()),
         data: settings.data.context(NO_FOLDER)?,

@@ -12,9 +12,8 @@ use runnel_proto::grants::Grants;
 use runnel_proto::wire::{Hello, TopicChange, admin, request};
 use serde_json::{Map, Value, json};
 
-/// The names of the clients by which a node's HTTP server reaches the cluster. That server reports its callers itself.
-/// Any holder of a node's certificate can take these names, so their changes and backups are reported all the same,
-/// and so is the fact that a connection reads under such a name.
+/// The purposes of the clients by which a node's HTTP server reaches the cluster. Such a client's name is its purpose, a space and
+/// its process's secret. That server reports its callers itself, so their reads share one line.
 const GATEWAYS: [&str; 3] = ["http", "console", "metrics"];
 /// How many relays of a connection, or groups of a topic's change, a record names.
 const MAX_LISTED: usize = 16;
@@ -22,6 +21,9 @@ const MAX_LISTED: usize = 16;
 /// Takes records from any thread, and never waits for a disk or a reader.
 pub trait Auditor: Send + Sync {
     fn record(&self, record: &Record);
+
+    /// Whether this is the secret of a member's HTTP server.
+    fn is_gateway_key(&self, secret: &str) -> bool;
 }
 
 /// What an allowed call is to the audit log.
@@ -73,8 +75,8 @@ pub struct Trail {
 
 struct Greeting {
     relayed_for: Vec<IpAddr>,
-    /// Its name, if it is among [`GATEWAYS`].
-    gateway: Option<&'static str>,
+    /// The purpose and the secret in its name, if it claims to be among [`GATEWAYS`].
+    gateway: Option<(&'static str, String)>,
     has_read_as_gateway: AtomicBool,
 }
 
@@ -87,27 +89,33 @@ impl Trail {
         self.address
     }
 
-    /// Takes an accepted `Hello`. A client with a token cannot pass for a node's HTTP server, whatever its name.
-    pub fn greet(&self, hello: &Hello, has_token: bool) {
+    /// Takes an accepted `Hello`.
+    pub fn greet(&self, hello: &Hello) {
         // The relays write at the end, so a client's own claims cannot displace theirs.
         let last = &hello.relayed_for[hello.relayed_for.len().saturating_sub(MAX_LISTED)..];
         let relayed_for = last.iter().filter_map(|address| address.parse().ok()).collect();
-        let gateway = GATEWAYS.into_iter().find(|&name| !has_token && name == hello.name);
+        let gateway = hello.name.split_once(' ').and_then(|(purpose, secret)| {
+            Some((GATEWAYS.into_iter().find(|&it| it == purpose)?, secret.into()))
+        });
         _ = self.greeting.set(Greeting { relayed_for, gateway, has_read_as_gateway: false.into() });
     }
 
     pub fn report(&self, grants: Option<&Grants>, mut act: Act, refusal: Option<&Error>) {
-        if let Some(Greeting { gateway: Some(name), has_read_as_gateway, .. }) = self.greeting.get()
+        if let Some(Greeting { gateway: Some((name, secret)), has_read_as_gateway, .. }) = self.greeting.get()
             && act.purpose != Purpose::Change
             && act.call != "backup"
         {
             // The load keeps the workers from writing to one cache line at each read.
-            if has_read_as_gateway.load(Ordering::Relaxed)
-                || has_read_as_gateway.swap(true, Ordering::Relaxed)
-            {
+            if has_read_as_gateway.load(Ordering::Relaxed) {
                 return;
             }
-            act = Act { detail: json!({ "name": name }), ..Act::new("gateway", Purpose::Read) };
+            // This node may have been greeted by the client's node only since the `Hello`.
+            if self.auditor.is_gateway_key(secret) {
+                if has_read_as_gateway.swap(true, Ordering::Relaxed) {
+                    return;
+                }
+                act = Act { detail: json!({ "name": name }), ..Act::new("gateway", Purpose::Read) };
+            }
         }
         self.auditor.record(&Record {
             subject: grants.map(|grants| grants.subject.as_str()),

@@ -74,6 +74,9 @@ pub struct Identity {
     #[prost(fixed64, tag = "6")]
     pub secret: u64,
     // Format 5 used tag 7, which is skipped.
+    /// The addresses of the nodes that a restore has replaced with this one's cluster.
+    #[prost(string, repeated, tag = "8")]
+    pub replaced_addresses: Vec<String>,
 }
 
 impl Identity {

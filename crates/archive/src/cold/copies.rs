@@ -212,11 +212,17 @@ pub fn check_copies(
         }
         lost.extend(offsets.into_iter().map(|offset| (pack, offset)));
     }
+    damage.lock().lost_cold_extents.extend(&lost);
     note_lost(archive, shard, summary, &lost)
 }
 
 /// Gives a plan's cluster the packs that its channels name.
-pub fn restore_packs(archive: &Archive, selection: &Selection, plan: &Plan) -> Result<(), Error> {
+pub fn restore_packs(
+    archive: &Archive,
+    selection: &Selection,
+    plan: &Plan,
+    accepted: &Damage,
+) -> Result<(), Error> {
     let Some(address) = plan.cluster.cold_folder() else { return Ok(()) };
     try_bucket(&address).map_err(|error| {
         Error::Refused(format!("the cluster keeps its history in a bucket. Give keys to that, or name another with --bucket: {error}"))
@@ -227,7 +233,7 @@ pub fn restore_packs(archive: &Archive, selection: &Selection, plan: &Plan) -> R
         for (pack, extents) in Needs::of(archive, &summary, selection.channels(shard, &summary))?.extents {
             let Some(file) = files.get(&pack) else { continue };
             let (bytes, lost) = read_copy(archive, file, &extents)?;
-            if !lost.is_empty() && !plan.accepts_loss {
+            if lost.iter().any(|&offset| !accepted.lost_cold_extents.contains(&(pack, offset))) {
                 return Err(damaged(archive, file, &bytes));
             }
             if !bytes.is_empty() && copied.lock().insert(pack) {

@@ -2,14 +2,15 @@
 //!
 //! `runnel backup` has a connection to every node, and takes them through these steps:
 //!
-//! 1. **Prepare.** The node takes a checkpoint, and then defers the next. So that one can begin at once, and is small.
+//! 1. **Prepare.** The node takes a checkpoint, and then defers the next. So that one can begin at once, and is small. Its leaders
+//!    log the time, since a quiet shard's state would otherwise have what has expired since its last entry.
 //! 2. **Pause.** Its leaders stop applying entries, and it begins a checkpoint, which the store keeps for the backup.
 //! 3. **Resume,** once every shard has paused. Each leader goes on as soon as the checkpoint has collected it, and proposes an entry.
 //! 4. The command waits until the checkpoint is durable and that entry is applied in the same term. That proves that no newer
 //!    leader existed at the resume.
 //!
 //! A call is answered or delivered only when its leader applies it. So whatever the cut lacks took effect after the last
-//! pause, and whatever it has was asked for before then. No clock takes part, and nothing is logged.
+//! pause, and whatever it has was asked for before then. No clock takes part.
 //!
 //! A pause ends by itself after its limit, and the whole backup ends with its connection.
 
@@ -49,7 +50,7 @@ enum Phase {
 
 struct PausedShard {
     cut: Cut,
-    /// The first entry that was proposed after the resume.
+    /// The first entry that was proposed after the last step: the preparation or the resume.
     proof_index: u64,
 }
 
@@ -80,13 +81,17 @@ impl Node {
 
     fn prepare_backup(&mut self, id: u64, connection: ConnectionId) {
         self.is_checkpoint_wanted = true;
+        let mut shards = Vec::from_iter(self.cuts().map(|cut| PausedShard { cut, proof_index: u64::MAX }));
+        for PausedShard { cut, proof_index } in &mut shards {
+            self.with_shard(ShardId(cut.shard), |replica, cx| *proof_index = replica.log_time(cx));
+        }
         self.backup = Some(Backup {
             id,
             connection,
             phase: Phase::Preparing,
             deadline: Some(self.now + MAX_DEFERRAL),
             checkpoints: self.counters().checkpoints + if self.checkpoints.is_idle() { 1 } else { 2 },
-            shards: Vec::new(),
+            shards,
         });
     }
 
@@ -124,7 +129,16 @@ impl Node {
             Cut { is_proven: ends.iter().any(|end| end.term == cut.term && end.index >= proof_index), ..cut }
         });
         match backup.phase {
-            Phase::Preparing if is_saved => (Stage::Prepared, self.cuts().collect()),
+            Phase::Preparing if is_saved => {
+                let is_stale = |cut: &Cut| {
+                    let mut own = backup
+                        .shards
+                        .iter()
+                        .filter(|it| (it.cut.shard, it.cut.term) == (cut.shard, cut.term));
+                    own.any(|it| cut.index < it.proof_index)
+                };
+                (Stage::Prepared, self.cuts().filter(|cut| !is_stale(cut)).collect())
+            }
             Phase::Preparing => (Stage::Preparing, Vec::new()),
             Phase::Paused => (Stage::Paused, backup.shards.iter().map(|paused| paused.cut).collect()),
             Phase::Resumed if is_saved => (Stage::Saved, judged.collect()),

@@ -318,7 +318,7 @@ impl Node {
         };
         if let Some(connection) = self.workers.local_mut().clients.all.get_mut(&id) {
             if let Some(trail) = connection.shared.trail.get() {
-                trail.greet(&hello, grants.is_some());
+                trail.greet(&hello);
             }
             (connection.client, connection.name) = (Some(client), hello.name);
             connection.grants = grants.map(Arc::new);

@@ -61,11 +61,7 @@ pub struct Picture {
 
 impl Pollers {
     pub fn new(builder: Builder, vitals: Arc<Vitals>) -> Pollers {
-        Pollers {
-            builder: Arc::new(builder.name("console").deadline(CALL_PATIENCE)),
-            vitals,
-            present: Arc::default(),
-        }
+        Pollers { builder: Arc::new(builder.deadline(CALL_PATIENCE)), vitals, present: Arc::default() }
     }
 
     pub(super) fn visit(&self) -> Result<Arc<Poller>, Problem> {

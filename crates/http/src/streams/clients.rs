@@ -58,7 +58,7 @@ impl Clients {
             return Ok(client);
         }
         // One user's refused request must not fail another's, and an overloaded node must answer 503 at once.
-        let builder = self.config.client.clone().name("http").independent_sends().gather_appends();
+        let builder = self.config.client_for("http").independent_sends().gather_appends();
         // The other servers that it knows may be machines that a restore has replaced.
         let builders = std::iter::repeat_n(builder.cluster_id(cluster_id), self.count);
         let clients = builders.map(|it| it.build()).collect::<Result<_, _>>().map_err(Failure::Refused)?;

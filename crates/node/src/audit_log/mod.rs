@@ -11,12 +11,14 @@ mod queue;
 mod sink;
 mod tally;
 
+use std::collections::BTreeMap;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 use std::{fmt, io};
 
 use parking_lot::{Condvar, Mutex};
+use runnel_proto::NodeId;
 use runnel_proto::wire::Cluster;
 use runnel_shard::audit::{Act, Auditor, Purpose, Record, Trail};
 use serde_json::json;
@@ -26,6 +28,7 @@ use queue::Queue;
 use sink::Sink;
 use tally::Tally;
 
+use crate::GatewayKey;
 use crate::link::{Line, Link};
 
 /// How often the counts of repeated polls and of dropped lines are written, and the file is synced.
@@ -42,6 +45,8 @@ pub struct AuditLog {
     queue: Mutex<Queue>,
     has_lines: Condvar,
     is_written: Condvar,
+    /// The hash of each node's [`GatewayKey`].
+    gateways: Mutex<BTreeMap<NodeId, Vec<u8>>>,
 }
 
 impl AuditLog {
@@ -57,10 +62,20 @@ impl AuditLog {
                 tracing::warn!(%error, "can't use /dev/shm, so audit lines that wait at a kill are not counted")
             }
         }
-        let log = Arc::new(AuditLog { run, queue, has_lines: Condvar::new(), is_written: Condvar::new() });
+        let log = Arc::new(AuditLog {
+            run,
+            queue,
+            has_lines: Condvar::new(),
+            is_written: Condvar::new(),
+            gateways: Mutex::default(),
+        });
         let own = log.clone();
         std::thread::Builder::new().name("audit".into()).spawn(move || own.write_lines(sink))?;
         Ok(log)
+    }
+
+    pub(crate) fn note_gateway(&self, node: NodeId, fingerprint: &[u8]) {
+        self.gateways.lock().insert(node, fingerprint.into());
     }
 
     /// For a client's new connection.
@@ -153,6 +168,11 @@ fn write_until_taken(sink: &mut Sink, line: &[u8]) {
 }
 
 impl Auditor for AuditLog {
+    fn is_gateway_key(&self, secret: &str) -> bool {
+        let fingerprint = GatewayKey::fingerprint_of(secret);
+        self.gateways.lock().values().any(|known| *known == fingerprint)
+    }
+
     fn record(&self, record: &Record) {
         if self.queue.lock().add(record) {
             self.has_lines.notify_one();

@@ -156,6 +156,7 @@ impl Network {
             tracing::debug!(%node, %error, "can't choose the link's congestion control");
         }
         connection.peer_unpacks = greeting.unpacks;
+        self.audit_log.iter().for_each(|log| log.note_gateway(node, &greeting.gateway));
         let link = PeerLink {
             key,
             outlet: connection.link.outlet.clone(),
@@ -204,6 +205,7 @@ impl Network {
             identity: Some(broker.identity()),
             heard: Some(broker.heard_of(to)),
             unpacks: self.packs,
+            gateway: self.gateway.into(),
             ..Greeting::default()
         }
     }

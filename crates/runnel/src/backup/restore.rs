@@ -137,7 +137,7 @@ impl Choice {
         if state == State::Outdated {
             note!("warning: an earlier backup has a later state than this one.");
         }
-        let damage = if self.accept_data_loss { assess(&archive, &mut manifest)? } else { Damage::default() };
+        let damage = self.accept_data_loss.then(|| assess(&archive, &mut manifest)).transpose()?;
         warn_of_gaps(&manifest);
         ensure!(
             manifest.is_complete() || self.accept_data_loss,
@@ -151,8 +151,7 @@ impl Choice {
             prefix,
             undelete: self.undelete,
             bucket: self.bucket.clone(),
-            accepts_loss: self.accept_data_loss,
-            lost_blocks: damage.lost_blocks,
+            accepted_damage: damage,
         };
         let plan = runnel_archive::plan(&archive, &backup, founders, options, now())?;
         if !plan.erasures.is_empty() {
@@ -167,8 +166,8 @@ impl Choice {
                 manifest.cluster.members.iter().map(|it| printable(it.address.as_bytes()).to_string()),
             );
             note!(
-                "The new cluster REPLACES cluster {}, whose nodes were at {}. Any that still run stop for good when they meet \
-                 a restored node, and their clients end.",
+                "The new cluster REPLACES cluster {}, whose nodes were at {}. The restored nodes keep calling those \
+                 addresses. Any of its nodes that they reach stops for good, and its clients end.",
                 ids.join(", "),
                 nodes.join(", ")
             );

@@ -127,7 +127,7 @@ impl Erasure<'_> {
     /// Takes expired conversations' names out of their folders' lists, and has the nodes erase those too.
     async fn unlist(&mut self) -> Result<Compacted> {
         self.unfinished = vec![
-            "the lists of conversations may still have expired names, and no archive has been told. Run this again"
+            "the lists of conversations may still have expired names, and any archive has not been told. Run this again"
                 .into(),
         ];
         let compacted = compact_indexes(self.client).await?;

@@ -317,16 +317,17 @@ async fn no_name_hides_a_change() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_connection_that_reads_under_a_gateway_s_name_has_one_line() {
+async fn a_made_up_secret_hides_no_read() {
     let guarded = Guarded::start(1, &[]);
-    let client = guarded.cluster.builder().name("console").build().unwrap();
-    for name in ["ada", "bob"] {
-        client.inspect(name).await.unwrap();
+    for purpose in ["http", "console", "metrics"] {
+        let client = guarded.cluster.builder().name(format!("{purpose} {:032x}", 7)).build().unwrap();
+        client.inspect(purpose).await.unwrap();
+        only_line(
+            &guarded,
+            json!({ "call": "inspect", "target": { "topic": "default", "channel": purpose } }),
+        )
+        .await;
     }
-    client.create_topic(topic("last")).await.unwrap();
-    only_line(&guarded, json!({ "target": { "topic": "last" } })).await;
-    let line = only_line(&guarded, json!({ "call": "gateway", "detail": { "name": "console" } })).await;
-    assert!(line["node_certificate"] == true && line["address"].is_string(), "{line}");
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -346,9 +347,7 @@ async fn only_a_run_that_has_written_all_its_lines_has_an_end() {
     assert_eq!(parse(&output(&guarded)).last().unwrap()["ended"], *stopped);
 }
 
-/// This bug is open, and is among the known issues.
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "the read has no line")]
 async fn no_name_hides_a_read() {
     assert!(calls_under_the_console_s_name().await.contains(&json!("read")), "the read has no line");
 }

@@ -183,3 +183,14 @@ async fn objects_that_stand_for_folders_hinder_no_prune() {
     }
     run("restore --as-copy --data restored --from").await.ok();
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_restore_fails_at_damage_that_its_plan_has_not_given_up() {
+    let history = History::begin();
+    history.send(&["chat"], "hello").await;
+    let backup = history.back_up().await;
+    let plan = history.run("restore plan --as-copy --accept-data-loss --nodes a:1 --from archive").await.ok();
+    fs::remove_file(history.file(&backup, ".pack")).unwrap();
+    let restore = format!("restore --plan {plan} --address a:1 --data restored --from archive");
+    history.run(&restore).await.failed(1, "has not given that up");
+}

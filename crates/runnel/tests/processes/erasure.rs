@@ -225,3 +225,14 @@ async fn no_change_of_a_topic_destroys_unread_messages_without_a_yes() {
     cluster.run("topic set jobs --remove-group heir --yes").await.ok();
     cluster.run("topic delete jobs --yes").await.ok();
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_erasure_is_ordered_before_its_archive_is_read_and_keeps_to_its_timeout() {
+    use crate::harness::lying_store::{Lie, LyingStore};
+
+    let (history, store) = (history::History::begin(), LyingStore::start().await);
+    store.lie(|_| Some(Lie::Silence));
+    let erase = history.begin_with(&store, "cluster erase --timeout 3s --prefix alice/ --archive");
+    erase.end().await.failed(1, "has not been told");
+    assert_ne!(history.cluster.description().await.erase_before, 0);
+}

@@ -276,3 +276,21 @@ async fn an_unreadable_manifest_of_format_6_stops_no_command_on_later_backups() 
         run(store.introduce_to(&mut command).current_dir(&root)).await.ok();
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_later_backup_leaves_what_an_earlier_release_sees_and_an_erasure_what_it_refuses() {
+    isolated(async |_| {
+        let root = unpack(FIXTURE);
+        let root = root.path();
+        let (_node, guard) = (serve(root, "data"), root.join("plain/plans/0000000000000000"));
+        let taken = command(root, "backup --json --deadline 50s --to plain").await.json();
+        let (three_parts, _) = taken["backup"].as_str().unwrap().rsplit_once('-').unwrap();
+        assert!(root.join("plain/backups").join(three_parts).join("later-release").exists());
+        assert!(!guard.exists());
+        command(root, "cluster erase --prefix other/ --archive plain").await.ok();
+        assert_eq!(fs::read(guard).unwrap()[8..12], 8u32.to_le_bytes());
+        assert_eq!(command(root, "backup list --json plain").await.json_lines().len(), 5);
+        command(root, "backup verify plain").await.ok();
+    })
+    .await;
+}

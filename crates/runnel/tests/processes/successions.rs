@@ -1,7 +1,7 @@
 //! A restore names the cluster that it replaces, and is refused while the archive can't order the two.
 
 use crate::harness::backups::back_up;
-use crate::harness::disasters::{B, C, REFUSED};
+use crate::harness::disasters::{A, B, C, REFUSED, assert_superseded};
 use crate::harness::history::{History, flip_first_bit};
 use crate::harness::*;
 use crate::lineages::{salvage_from_the_first, three_nodes};
@@ -85,4 +85,60 @@ async fn a_salvage_asks_for_the_archive_and_a_restore_needs_its_record() {
     history.cluster.plan_restore(&history.archive, &flags).await.failed(1, "since a salvage");
     history.back_up().await;
     history.cluster.plan_restore(&history.archive, &flags).await.ok();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_salvage_proves_the_archive_s_key_and_a_record_without_it_stops_no_restore() {
+    let mut history = three_nodes();
+    let key = history.place.path().join("key");
+    std::fs::write(&key, "c3".repeat(32)).unwrap();
+    let (id, key) = (history.cluster.description().await.id, format!("--key-file {}", key.display()));
+    history.run(&format!("backup --to archive {key}")).await.ok();
+    history.run("backup --to plain").await.ok();
+    history.cluster.kill(B).unwrap();
+    history.cluster.kill(C).unwrap();
+    let order = format!("cluster salvage --lost {B},{C} --accept-data-loss {id:016x} --archive archive");
+    let asked =
+        async || Some(history.run(&order).await).filter(|it| !it.stderr.contains("nothing to salvage"));
+    until_some("a salvage is needed", asked).await.failed(1, "is encrypted");
+
+    let plain = history.place.path().join("plain");
+    salvage_from_the_first(&mut history, &format!("--archive {}", plain.display())).await;
+    disk::copy(&plain.join("salvages"), &history.archive.join("salvages")).unwrap();
+    history.run(&format!("backup --to archive {key}")).await.ok();
+    history.cluster.plan_restore(&history.archive, &format!("--replace {id:016x} {key}")).await.ok();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_backup_that_hears_every_member_settles_a_salvage_that_was_never_ordered() {
+    let mut history = three_nodes();
+    history.back_up().await;
+    let (before, flags) = (history.cluster.description().await, replacing(&history).await);
+    let location = runnel_archive::Location { path: history.archive.clone(), key: None };
+    let begin_salvage = move || runnel_archive::Archive::open(&location)?.record_salvage(&before, None);
+    tokio::task::spawn_blocking(begin_salvage).await.unwrap().unwrap();
+    history.cluster.kill(C).unwrap();
+    history.back_up().await;
+    history.cluster.plan_restore(&history.archive, &flags).await.failed(1, "since a salvage");
+    history.cluster.start_node(C).unwrap();
+    history.cluster.until_whole();
+    let is_settled = async || {
+        history.back_up().await;
+        disk::files(&history.archive.join("salvages")).len() == 2
+    };
+    until("a backup has heard every member", is_settled).await;
+    history.cluster.plan_restore(&history.archive, &flags).await.ok();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_cluster_that_is_restored_elsewhere_stops_the_machines_that_it_has_replaced() {
+    let mut history = History::begin();
+    history.back_up().await;
+    let flags = replacing(&history).await;
+    history.cluster.kill_all();
+    let mut elsewhere = Cluster::start(1);
+    elsewhere.restore(&history.archive, &flags).await;
+    elsewhere.start_all();
+    elsewhere.until_whole();
+    assert_superseded(&history.cluster, A, &history.cluster.folder(A)).await;
 }

@@ -43,6 +43,11 @@ impl Shard {
     /// Has a further entry proposed, and gives its index.
     pub fn resume_applying(&mut self, cx: &mut Context) -> u64 {
         self.apply_pause.awaits_resume = false;
+        self.log_time(cx)
+    }
+
+    /// The same for a leader that is not paused.
+    pub fn log_time(&mut self, cx: &mut Context) -> u64 {
         if let Some(leader) = &mut self.leader {
             leader.hurry(cx.now);
         }
