@@ -883,3 +883,5 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [4567](4567-a-restore-lost-what-its-plan-had-not-named.md) With `--accept-data-loss`, files that vanished after the plan became damaged messages in silence.
 - [4568](4568-replaced-machines-went-on-serving.md) After a restore onto other addresses, the old machines came back and acknowledged messages.
 - [4569](4569-a-quiet-shard-s-backup-had-what-had-expired.md) A backup went by a shard's last entry, and so revived channels that had expired since.
+- [4500](4500-the-proxy-waited-for-the-end.md) A test's proxy waited for a connection to end.
+- [4501](4501-a-reckoning-lowered-the-latest-bound.md) A reckoning lowered the latest bound on the time.
