@@ -3,6 +3,8 @@ package runnel
 import (
 	"context"
 	"iter"
+	"runtime"
+	"sync/atomic"
 
 	"runnel/internal/wire"
 )
@@ -21,6 +23,7 @@ type TailOptions struct {
 
 // tailing is what the core has said of a tail. The engine's lock guards it.
 type tailing struct {
+	id uint64
 	// The core gives at most a window of messages before it pauses.
 	messages           []Message
 	isPaused, hasEnded bool
@@ -29,7 +32,7 @@ type tailing struct {
 }
 
 // Tail reads a channel until it is closed, and the broker pushes each message. It takes no hold, and moves no position.
-// An error ends the sequence. If the channel was abandoned, that is CHANNEL_CLOSED after the last message.
+// It begins when it is called, and not with the loop. An error ends the sequence. If the channel was abandoned, that is CHANNEL_CLOSED after the last message.
 func (c *Client) Tail(ctx context.Context, channel string, options TailOptions) iter.Seq2[Message, error] {
 	first := &wire.Follow{AwaitCreation: options.AwaitCreation}
 	if options.AtEnd {
@@ -40,19 +43,26 @@ func (c *Client) Tail(ctx context.Context, channel string, options TailOptions) 
 	return c.tail(ctx, &wire.Call{Topic: c.topic, Channel: []byte(channel), Kind: &wire.Call_Follow{Follow: first}})
 }
 
-// tail gives the messages of a tail whose first call is a follow, or of a replay, whose first is a read.
+// tail opens a tail whose first call is a follow, or a replay, whose first is a read. A second loop over it opens another.
 func (c *Client) tail(ctx context.Context, first *wire.Call) iter.Seq2[Message, error] {
+	e := c.engine
+	request, failure := encode(first, 0)
+	if failure != nil {
+		return func(yield func(Message, error) bool) { yield(Message{}, failure) }
+	}
+	// Only the sequence reaches this, so the tail is closed also if no loop ever takes it.
+	unused := new(atomic.Pointer[tailing])
+	unused.Store(e.openTail(request))
+	runtime.AddCleanup(unused, e.closeTail, unused.Load().id)
 	return func(yield func(Message, error) bool) {
-		request, failure := encode(first, 0)
-		if failure != nil {
-			yield(Message{}, failure)
-			return
+		defer runtime.KeepAlive(unused)
+		t := unused.Swap(nil)
+		if t == nil {
+			t = e.openTail(request)
 		}
-		e, t := c.engine, &tailing{changed: make(chan struct{}, 1)}
-		id := e.openTail(t, request)
-		defer e.closeTail(id)
+		defer e.closeTail(t.id)
 		for {
-			messages, err := await(ctx, e, t.changed, func() ([]Message, bool, error) { return e.takeFromTail(id, t) })
+			messages, err := await(ctx, e, t.changed, func() ([]Message, bool, error) { return e.takeFromTail(t.id, t) })
 			if err != nil {
 				yield(Message{}, err)
 			}
@@ -68,14 +78,15 @@ func (c *Client) tail(ctx context.Context, first *wire.Call) iter.Seq2[Message, 
 	}
 }
 
-func (e *engine) openTail(t *tailing, request []byte) uint64 {
+func (e *engine) openTail(request []byte) *tailing {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	e.lastCall++
-	e.tails[e.lastCall] = t
-	e.commands.OpenTail(e.lastCall, e.config.Timeout.Seconds(), request)
+	t := &tailing{id: e.lastCall, changed: make(chan struct{}, 1)}
+	e.tails[t.id] = t
+	e.commands.OpenTail(t.id, e.config.Timeout.Seconds(), request)
 	e.flushSoon()
-	return e.lastCall
+	return t
 }
 
 // takeFromTail gives all that has come, which is nothing at the end of a closed channel.

@@ -139,7 +139,7 @@ export class Engine extends Driver implements Events {
     this.#calls.set(id, { promise, resolve, reject, convert, signal, unwatch });
     write(id, clock(), seconds);
     // A send that is still in the batch would keep a channel blocked after all its other promises had been collected.
-    if (promise instanceof SendPromise && !this.#failures.areAllSeen) this.exchange();
+    if (promise instanceof SendPromise && this.#failures.awaitsCollection) this.exchange();
     else this.flushSoon();
     return promise;
   }

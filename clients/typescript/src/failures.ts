@@ -44,12 +44,22 @@ export class Failures {
   hasWarned = false;
   /** Whether a send has been refused because of an earlier one, since the collector was last run. */
   #hasBlocked = false;
+  /** Whether the application has looked at a failure since the last sweep. */
+  #isLooking = false;
   #isClosed = false;
 
   constructor(private readonly engine: Pick<Driver, "commands" | "flushSoon">) {}
 
   get areAllSeen(): boolean {
     return !this.#unseen.size;
+  }
+
+  /**
+   * Whether failures may be waiting only for the collector. Not while the application looks at some, since a task that
+   * tries again after each refusal must then let the others have a turn, in which they can look at theirs.
+   */
+  get awaitsCollection(): boolean {
+    return !this.areAllSeen && !this.#isLooking;
   }
 
   watch(call: number, promise: SendPromise<unknown>, error: unknown): void {
@@ -59,6 +69,7 @@ export class Failures {
     this.#collected.register(promise, call);
     promise.onSeen = () => {
       if (!this.#unseen.delete(call)) return;
+      this.#isLooking = !this.areAllSeen;
       this.engine.commands.seen(call);
       this.engine.flushSoon();
     };
@@ -79,6 +90,7 @@ export class Failures {
 
   #sweep(): void {
     this.#timer = undefined;
+    this.#isLooking = false;
     // The collector may not run by itself for hours, and until then every send to the channel is lost. This comes
     // before `deref`, because a promise that has been looked up survives until the next task.
     if (this.hasWarned && this.#hasBlocked && collectGarbageIfAffordable()) this.#hasBlocked = false;

@@ -16,24 +16,41 @@ function close([engine, id]: [Engine, number]): void {
 /** For generators that are dropped without being returned. */
 const collected = new FinalizationRegistry(close);
 
-/** `request` gives the encoded call of the first follow, or throws if that is refused on the spot. */
-export async function* tail(
+/** An open tail. Only its generator reaches this. */
+interface Opened {
+  readonly id: number;
+  readonly tailing: Tailing;
+}
+
+/** Opens a tail now. `request` gives the encoded call of the first follow. What it throws is thrown by the generator. */
+export function tail(
   engine: Engine,
   request: () => Uint8Array,
   options: CallOptions,
 ): AsyncGenerator<Message, void> {
-  const [first, { timeout = engine.settings.timeout, signal }] = [request(), options];
-  const seconds = limits.timeout(timeout) / 1000;
-  if (signal?.aborted) throw abortedUnsent(signal);
-  const id = ++engine.lastCall;
-  const tailing: Tailing = { messages: [], isPaused: false, end: undefined, wake: ignore };
-  // Only this generator reaches the token.
-  const token = {};
+  try {
+    const [first, { timeout = engine.settings.timeout, signal }] = [request(), options];
+    const seconds = limits.timeout(timeout) / 1000;
+    if (signal?.aborted) throw abortedUnsent(signal);
+    const id = ++engine.lastCall;
+    const opened: Opened = { id, tailing: { messages: [], isPaused: false, end: undefined, wake: ignore } };
+    engine.tails.set(id, opened.tailing);
+    collected.register(opened, [engine, id], opened);
+    engine.commands.openTail(id, seconds, first);
+    engine.flushSoon();
+    return messages(engine, opened, signal);
+  } catch (error) {
+    return failing(error);
+  }
+}
+
+async function* failing(error: unknown): AsyncGenerator<never, void> {
+  throw error;
+}
+
+async function* messages(engine: Engine, opened: Opened, signal?: AbortSignal): AsyncGenerator<Message, void> {
+  const { id, tailing } = opened;
   const unwatch = signal && onAbort(signal, () => tailing.wake());
-  engine.tails.set(id, tailing);
-  collected.register(token, [engine, id], token);
-  engine.commands.openTail(id, seconds, first);
-  engine.flushSoon();
   try {
     for (;;) {
       if (signal?.aborted) throw abortedUnsent(signal);
@@ -50,7 +67,7 @@ export async function* tail(
     }
   } finally {
     unwatch?.();
-    collected.unregister(token);
+    collected.unregister(opened);
     close([engine, id]);
   }
 }

@@ -33,6 +33,10 @@ pub(crate) struct Call {
     pub writer: Option<WriterId>,
     /// Whether it is the follow of the tail that has its caller's id, which gets its answers.
     pub is_for_tail: bool,
+    /// Whether it is a query that must be answered from the state at its place among the client's calls.
+    pub is_placed: bool,
+    /// Whether it waits, without a number, for an earlier query of its channel.
+    pub is_in_line: bool,
     /// For a follow: when its wait is over, however often it is sent.
     pub waits_until: Option<Instant>,
 }
@@ -49,6 +53,8 @@ impl Call {
             is_pipelined: false,
             writer: None,
             is_for_tail: false,
+            is_placed: false,
+            is_in_line: false,
             waits_until: None,
         })
     }
@@ -82,6 +88,15 @@ impl Call {
         self.caller.filter(|_| self.is_for_tail).map(|caller| TailId(caller.id.0))
     }
 
+    /// Whether it asks about its channel as that is now. A follow that waits and goes on, or is a lease's, asks only for what comes next.
+    pub fn asks_for_present(&self) -> bool {
+        match self.wire.kind {
+            Some(Kind::Follow(follow)) => follow.wait == 0 || !(follow.goes_on || self.is_leased),
+            Some(Kind::Read(_) | Kind::Inspect(_)) => true,
+            _ => false,
+        }
+    }
+
     pub fn is_waiting(&self) -> bool {
         matches!(self.wire.kind, Some(Kind::Follow(follow)) if follow.wait != 0)
     }
@@ -96,19 +111,23 @@ impl Call {
         }
         if let (Some(Kind::Follow(follow)), Some(until)) = (&mut self.wire.kind, self.waits_until) {
             let left = until.saturating_duration_since(now).as_nanos().div_ceil(1_000_000) as u32;
-            follow.wait = if matches!(follow.start, Some(Start::AtEnd(_))) { 0 } else { left };
+            follow.wait =
+                if self.is_placed || matches!(follow.start, Some(Start::AtEnd(_))) { 0 } else { left };
         }
     }
 
     /// Has a follow wait at the end that it has just been told of, and says whether it does.
     ///
     /// It does not wait until it knows that position, because a new leader would find a later end, and skip what lies between.
+    /// Nor does it wait while it [has its place](Self::is_placed), because the channel's later calls would wait with it.
     pub fn wait_at_end(&mut self, now: Instant, answer: &wire::Followed) -> bool {
         let Some(Kind::Follow(follow)) = &mut self.wire.kind else { return false };
+        let names_a_life = matches!(follow.start, Some(Start::After(after)) if after.life != 0);
         let is_news = answer.form.as_ref().is_some_and(|form| form.closed)
-            || follow.await_creation && answer.end.is_some()
+            || follow.await_creation && !names_a_life && answer.end.is_some()
             || !answer.messages.is_empty();
-        if !matches!(follow.start, Some(Start::AtEnd(_))) || is_news || self.waits_until <= Some(now) {
+        let has_only_looked = self.is_placed || matches!(follow.start, Some(Start::AtEnd(_)));
+        if !has_only_looked || is_news || self.waits_until <= Some(now) {
             return false;
         }
         follow.start = Some(Start::After(answer.after.unwrap_or_default()));

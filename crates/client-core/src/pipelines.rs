@@ -2,10 +2,10 @@
 //!
 //! A send names the one before it in `Call.previous`, and the shard stores it only if that one was stored. So
 //! when a send is refused, the client knows without asking that the sends behind it have had no effect and never
-//! will. The channel then stays blocked until the application has been told, because a send that it makes in
-//! ignorance of the refusal would leave a hole. Appends count as sends throughout.
+//! will. The channel then stays blocked until the application has been told, and for each sender until it has been
+//! told itself, because a send that it makes in ignorance of its refusals would leave a hole. Appends count as sends throughout.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::hash::Hash;
 
 use bytes::Bytes;
@@ -43,10 +43,10 @@ impl ChannelKey {
 
 /// A [`ChannelKey`] for looking up, which hashes alike and counts no references.
 #[derive(Hash)]
-struct KeyOf<'a>(&'a [u8], &'a [u8]);
+pub(crate) struct KeyOf<'a>(&'a [u8], &'a [u8]);
 
 impl KeyOf<'_> {
-    fn call(call: &Call) -> KeyOf<'_> {
+    pub fn call(call: &Call) -> KeyOf<'_> {
         KeyOf(if call.wire.topic == name::DEFAULT { &[] } else { &call.wire.topic }, &call.wire.channel)
     }
 }
@@ -56,6 +56,16 @@ impl Equivalent<ChannelKey> for KeyOf<'_> {
         // Topics are short and often empty, and `memcmp` of an empty slice is very slow on some processors.
         self.1 == key.1 && self.0.iter().eq(&key.0)
     }
+}
+
+pub(crate) type ChannelMap<T> = HashMap<ChannelKey, T, foldhash::fast::RandomState>;
+
+/// Who has made a send. To see one of a sender's refusals is to know that its later sends were refused too.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Sender {
+    /// Any task may have made it, and so any new send may follow it. The number is its writer's id, or else its own.
+    Anyone(u64),
+    Task(u64),
 }
 
 /// Where the machine keeps a send. In a pipeline, the sends that have numbers come before those that have none.
@@ -70,6 +80,7 @@ pub(crate) enum Place {
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Slot {
     pub id: CallId,
+    pub sender: Sender,
     pub place: Place,
     /// Whether the send may be made again under a new number. It may not if the send before it ended as unknown,
     /// since it could then leave a hole, nor if the channel's deletion is behind it, since it would pass that.
@@ -92,8 +103,31 @@ struct Blocker {
     id: CallId,
     /// The error for the sends behind it.
     error: Error,
-    /// How many refusals the application can still see: this one, and those that it caused.
-    visible: usize,
+    /// The refusals that their senders do not know of and can still see, among this one and those that it caused.
+    untold: BTreeSet<(Sender, CallId)>,
+    /// Whether any of them has been seen.
+    is_known: bool,
+}
+
+impl Blocker {
+    fn untold_of(&self, sender: Sender) -> impl Iterator<Item = (Sender, CallId)> {
+        self.untold.range((sender, CallId(0))..=(sender, CallId(u64::MAX))).copied()
+    }
+
+    fn blocks(&self, sender: Sender) -> bool {
+        !self.is_known
+            || matches!(self.untold.first(), Some((Sender::Anyone(_), _)))
+            || self.untold_of(sender).next().is_some()
+    }
+}
+
+/// A refused send that has not been reported.
+#[derive(Clone, Debug)]
+struct Unreported {
+    key: ChannelKey,
+    /// The send whose refusal caused this one's.
+    cause: CallId,
+    sender: Sender,
 }
 
 /// A failed send that is logged unless the application looks at it soon.
@@ -115,9 +149,8 @@ impl Pipeline {
 #[derive(Debug, Default)]
 pub(crate) struct Pipelines {
     /// Only the channels that have an unanswered send or are blocked. Nothing iterates over it.
-    by_channel: HashMap<ChannelKey, Pipeline, foldhash::fast::RandomState>,
-    /// For each refused send that has not been reported: its channel, and the send whose refusal caused its own.
-    unreported: BTreeMap<CallId, (ChannelKey, CallId)>,
+    by_channel: ChannelMap<Pipeline>,
+    unreported: BTreeMap<CallId, Unreported>,
     /// Without the sends that were refused only because of an earlier one.
     unseen: BTreeMap<CallId, Unseen>,
     sweeps: u64,
@@ -125,8 +158,8 @@ pub(crate) struct Pipelines {
 
 impl Pipelines {
     /// Adds a new send at the end of its channel's pipeline.
-    pub fn push(&mut self, key: ChannelKey, id: CallId) {
-        let slot = Slot { id, place: Place::Unrouted, may_repeat: true, is_behind_unknown: false };
+    pub fn push(&mut self, key: ChannelKey, id: CallId, sender: Sender) {
+        let slot = Slot { id, sender, place: Place::Unrouted, may_repeat: true, is_behind_unknown: false };
         self.by_channel.entry(key).or_default().sends.push_back(slot);
     }
 
@@ -164,9 +197,11 @@ impl Pipelines {
         sends.range(index..).take_while(|slot| matches!(slot.place, Place::Numbered(..))).copied().collect()
     }
 
-    /// Forbids making any of a channel's present sends again. Returns the first of them that is throttled.
+    /// Forbids making any of a channel's routed sends again. Returns the first of them that is throttled.
     pub fn forbid_repeats(&mut self, key: &ChannelKey) -> Option<(ShardId, CallId)> {
-        for slot in &mut self.by_channel.get_mut(key)?.sends {
+        for slot in
+            self.by_channel.get_mut(key)?.sends.iter_mut().take_while(|it| it.place != Place::Unrouted)
+        {
             slot.may_repeat = false;
             if let Place::Throttled(shard) = slot.place {
                 return Some((shard, slot.id));
@@ -196,23 +231,32 @@ impl Pipelines {
     pub fn remove_refused(&mut self, call: &Call, cause: &Error) -> (VecDeque<Slot>, Error) {
         let (key, (sends, index)) = (ChannelKey::of(call), self.find(call));
         let mut behind = sends.split_off(index);
-        let refused = behind.pop_front().expect("the send itself is first").id;
-        self.unreported.extend(behind.iter().map(|slot| (slot.id, (key.clone(), refused))));
-        self.add_blocker(&key, refused, cause, 1 + behind.len());
+        let refused = behind.pop_front().expect("the send itself is first");
+        self.block(&key, refused.id, refused.sender, cause);
+        for slot in &behind {
+            self.add_untold(slot.id, Unreported { key: key.clone(), cause: refused.id, sender: slot.sender });
+        }
         (behind, error_behind(cause))
     }
 
     /// Refuses a channel's new sends until the refusal of this one has been reported.
-    pub fn block(&mut self, key: &ChannelKey, refused: CallId, cause: &Error) {
-        self.add_blocker(key, refused, cause, 1);
-    }
-
-    fn add_blocker(&mut self, key: &ChannelKey, refused: CallId, cause: &Error, visible: usize) {
-        let blocker = Blocker { id: refused, error: error_behind(cause), visible };
+    pub fn block(&mut self, key: &ChannelKey, refused: CallId, sender: Sender, cause: &Error) {
+        let blocker =
+            Blocker { id: refused, error: error_behind(cause), untold: BTreeSet::new(), is_known: false };
         let blockers = &mut self.by_channel.entry(key.clone()).or_default().blockers;
         blockers.insert(blockers.partition_point(|other| other.id < refused), blocker);
-        self.unreported.insert(refused, (key.clone(), refused));
+        self.add_untold(refused, Unreported { key: key.clone(), cause: refused, sender });
         self.watch(key.clone(), refused, cause);
+    }
+
+    /// Has a refusal keep its channel blocked, unless its cause has ceased to block it.
+    fn add_untold(&mut self, id: CallId, refusal: Unreported) {
+        if let Some(pipeline) = self.by_channel.get_mut(&refusal.key)
+            && let Some(blocker) = pipeline.blockers.iter_mut().find(|blocker| blocker.id == refusal.cause)
+        {
+            blocker.untold.insert((refusal.sender, id));
+            self.unreported.insert(id, refusal);
+        }
     }
 
     /// Logs a send's failure later, unless the application has looked at it by then.
@@ -232,21 +276,21 @@ impl Pipelines {
             let (channel, others) = (String::from_utf8_lossy(&channel), due.count());
             tracing::warn!(
                 "a send to {channel:?} failed: {error}. Nobody has looked at this failure (or at {others} others). \
-                 After a refusal, the channel's later sends are refused until one of them is awaited or \
-                 all are dropped"
+                 After a refusal, the channel's later sends are refused until the refused ones are awaited \
+                 or dropped"
             );
         }
     }
 
-    /// The error that a new send must be refused with, if its channel is blocked.
-    pub fn refuse_if_blocked(&mut self, key: &ChannelKey, id: CallId) -> Option<Error> {
+    /// The error that a new send must be refused with, if its channel is blocked for its sender.
+    pub fn refuse_if_blocked(&mut self, key: &ChannelKey, id: CallId, sender: Sender) -> Option<Error> {
         if self.unreported.is_empty() {
             return None;
         }
-        let blocker = self.by_channel.get_mut(key)?.blockers.first_mut()?;
-        blocker.visible += 1;
-        self.unreported.insert(id, (key.clone(), blocker.id));
-        Some(blocker.error.clone())
+        let blocker = self.by_channel.get(key)?.blockers.iter().find(|blocker| blocker.blocks(sender))?;
+        let error = blocker.error.clone();
+        self.add_untold(id, Unreported { key: key.clone(), cause: blocker.id, sender });
+        Some(error)
     }
 
     /// Has a wait stand for a writer's `failed` sends, of which it reports the `first`. To see its failure is to see theirs.
@@ -259,36 +303,36 @@ impl Pipelines {
         }
         // The first may have ended as unknown, and a later one have been refused.
         let refusals = failed.iter().filter_map(|send| self.unreported.get(send));
-        if let Some((key, cause)) = refusals.min_by_key(|(_, cause)| *cause).cloned()
-            && let Some(pipeline) = self.by_channel.get_mut(&key)
-            && let Some(blocker) = pipeline.blockers.iter_mut().find(|blocker| blocker.id == cause)
-        {
-            blocker.visible += 1;
-            self.unreported.insert(wait, (key, cause));
+        if let Some(refusal) = refusals.min_by_key(|refusal| refusal.cause).cloned() {
+            self.add_untold(wait, refusal);
         }
     }
 
-    /// Forgets a call's refusal, if it had one. That unblocks its channel if the application saw it, since every
-    /// refusal tells of the one that caused it, or if no refusal with that cause can be seen any more.
+    /// Forgets a call's refusal, if it had one. If the application saw it, that tells its sender of all the sender's
+    /// refusals since the one that caused it. A cause blocks nothing once none of its refusals is untold.
     pub fn forget_refusal(&mut self, id: CallId, was_seen: bool) {
         if was_seen {
             self.unseen.remove(&id);
         }
-        if let Some((key, cause)) = self.unreported.remove(&id)
-            && let Some(Pipeline { blockers, .. }) = self.by_channel.get_mut(&key)
-            && let Some(index) = blockers.iter().position(|blocker| blocker.id == cause)
-        {
-            blockers[index].visible -= 1;
-            if was_seen {
-                // The application now knows that its later sends were refused too, whatever their own errors.
-                for blocker in blockers.drain(index..) {
-                    self.unseen.remove(&blocker.id);
+        let Some(Unreported { key, cause, sender }) = self.unreported.remove(&id) else { return };
+        let Some(Pipeline { blockers, .. }) = self.by_channel.get_mut(&key) else { return };
+        let Some(index) = blockers.iter().position(|blocker| blocker.id == cause) else { return };
+        if blockers[index].untold.remove(&(sender, id)) && was_seen {
+            for blocker in &mut blockers[index..] {
+                blocker.is_known = true;
+                for told in Vec::from_iter(blocker.untold_of(sender)) {
+                    blocker.untold.remove(&told);
+                    self.unseen.remove(&told.1);
                 }
-            } else if blockers[index].visible == 0 {
-                blockers.remove(index);
+                // Somebody else's refusal now blocks the channel, and the log must say so if that lasts.
+                if let Some(&(_, next)) = blocker.untold.first() {
+                    let (key, error, due) = (key.clone(), blocker.error.clone(), self.sweeps + UNSEEN_SWEEPS);
+                    self.unseen.entry(next).or_insert(Unseen { key, error, due });
+                }
             }
-            self.remove_if_idle(&key);
         }
+        blockers.retain(|blocker| !blocker.untold.is_empty());
+        self.remove_if_idle(&key);
     }
 
     fn find(&mut self, call: &Call) -> (&mut VecDeque<Slot>, usize) {

@@ -356,6 +356,11 @@ func (c *Commands) SetFlushInterval(writer uint64, interval float64) {
 	c.putF64(interval)
 }
 
+func (c *Commands) NameTask(task uint64) {
+	c.begin(47)
+	c.putU64(task)
+}
+
 // Events handles a batch. Bytes are views of the core's memory, and last until the method returns.
 type Events interface {
 	OnSent(call uint64, life uint64, seq uint64)

@@ -79,6 +79,9 @@ class Engine(TurnEvents, Driver):
         # The messages of the answer that is being handled.
         self.items: list[Message] = []
         self.last_call = self.last_member = 0
+        # The task or thread for which the loop is making a call, if that is not the loop's own.
+        self.foreign_task = 0
+        self._named_task = 0
         # What undoes each blocking call whose thread was interrupted. Any thread may append to it.
         self.interrupted: deque[Callable[[], None]] = deque()
         # Each call that has not ended, with what turns an answer in protobuf into its result.
@@ -109,6 +112,8 @@ class Engine(TurnEvents, Driver):
         timeout = self.settings.timeout if timeout is None else seconds(timeout)
         self.last_call = call = self.last_call + 1
         command = write(call, monotonic(), timeout, *fields)
+        if type(future) is SendFuture:
+            command = self._name_task() + command
         self._calls[call] = (future, convert)
         # Whether a send is blocked depends on the refusals that have been seen or dropped by this moment.
         if self._failures.unseen or self.notices:
@@ -139,7 +144,7 @@ class Engine(TurnEvents, Driver):
         future.set_exception(Refused(error.code, error.message))
         self.last_call = call = self.last_call + 1
         cause = pb.Error(code=error.code.name, message=error.message).SerializeToString()
-        self.exchange(records.refuse(call, wire.topic, wire.channel, cause))
+        self.exchange(self._name_task() + records.refuse(call, wire.topic, wire.channel, cause))
         self._failures.watch(call, future, error)
         return future
 
@@ -309,6 +314,14 @@ class Engine(TurnEvents, Driver):
             self.on_tail_ended(tail, pb.Error(code=code.name, message=message).SerializeToString())
         for call, (future, _) in list(self._calls.items()):
             self._fail(call, (Unknown if isinstance(future, WriterFuture) else failure)(code, message))
+
+    def _name_task(self) -> bytes:
+        """The command that tells the core who makes the next send, unless it knows."""
+        task = self.foreign_task or id(asyncio.current_task(self.loop))
+        if task == self._named_task:
+            return b""
+        self._named_task = task
+        return records.name_task(task)
 
     def _succeed(self, call: int, result: object) -> None:
         future, _ = self._calls.pop(call)

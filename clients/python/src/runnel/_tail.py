@@ -16,17 +16,29 @@ from .wire import runnel_pb2 as pb
 
 @callable_from_any_thread
 class Tailing:
-    """What the core has said of a tail. The tail is opened by the first wait."""
+    """What the core has said of a tail."""
 
-    __slots__ = ("_engine", "_request", "_id", "_waiters", "messages", "is_paused", "has_ended", "error")
+    __slots__ = ("_engine", "_id", "_waiters", "messages", "is_paused", "has_ended", "error")
 
-    def __init__(self, engine: Engine, request: Callable[[], pb.Call]) -> None:
-        self._engine, self._request, self._id = engine, request, 0
+    def __init__(self, engine: Engine) -> None:
+        self._engine, self._id = engine, 0
         self._waiters: list[asyncio.Future[None]] = []
         # The core gives at most a window of them before it pauses.
         self.messages: deque[Message] = deque()
         self.is_paused = self.has_ended = False
         self.error: Refused | None = None
+
+    def open(self, request: Callable[[], pb.Call]) -> None:
+        """Makes the first call. If that is refused on the spot, the tail ends with the refusal."""
+        engine = self._engine
+        try:
+            first = request().SerializeToString()
+        except Refused as error:
+            return self._end(error)
+        engine.abort_if_forked()
+        engine.last_call = self._id = engine.last_call + 1
+        engine.tails[self._id] = self
+        engine.queue(records.open_tail(self._id, engine.settings.timeout, first))
 
     def changed(self) -> asyncio.Future[None]:
         """A future that is done when there may be a message or an end."""
@@ -38,16 +50,10 @@ class Tailing:
         if self.messages or self.has_ended:
             waiter.set_result(None)
             return waiter
-        request = b"" if self._id else self._request().SerializeToString()
         if waiters:
             waiters[:] = [earlier for earlier in waiters if not earlier.done()]
         waiters.append(waiter)
-        if not self._id:
-            engine.abort_if_forked()
-            engine.last_call = self._id = engine.last_call + 1
-            engine.tails[self._id] = self
-            engine.queue(records.open_tail(self._id, engine.settings.timeout, request))
-        elif self.is_paused:
+        if self.is_paused:
             self.is_paused = False
             engine.queue(records.continue_tail(self._id))
         return waiter
@@ -82,7 +88,8 @@ class Tail(AsyncIterator[Message]):
     __slots__ = ("_tailing",)
 
     def __init__(self, engine: Engine, request: Callable[[], pb.Call]) -> None:
-        self._tailing = Tailing(engine, request)
+        self._tailing = Tailing(engine)
+        self._tailing.open(request)
 
     async def __anext__(self) -> Message:
         tailing = self._tailing

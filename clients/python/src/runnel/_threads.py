@@ -160,12 +160,25 @@ def _run_on_own_loop(method: Callable[..., Any]) -> Callable[..., Any]:
     return call
 
 
+def _current_task() -> int:
+    """Names the caller's task, or its thread if it has no event loop."""
+    try:
+        return id(asyncio.current_task() or asyncio.get_running_loop())
+    except RuntimeError:
+        return threading.get_ident()
+
+
 def _hand_over(engine: Engine, call: Callable[[], Any]) -> Any:
     """Waits until the loop has made the call, so that it has its place in the order when this returns."""
     errand: Errand[Any] = Errand()
+    task = _current_task()
 
     def make() -> Any:
-        result = call()
+        engine.foreign_task = task
+        try:
+            result = call()
+        finally:
+            engine.foreign_task = 0
         return ThreadFuture(result) if isinstance(result, asyncio.Future) else result
 
     engine.loop.call_soon_threadsafe(errand.end, make)

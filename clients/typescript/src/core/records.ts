@@ -271,6 +271,10 @@ export class Commands extends Writer {
     this.putU64(1, writer);
     this.putF64(9, interval);
   }
+  nameTask(task: number): void {
+    this.begin(47, 9);
+    this.putU64(1, task);
+  }
 }
 
 /** Bytes are views of the core's memory, which last only until the handler returns. */

@@ -229,6 +229,7 @@ impl Client {
             Command::Refuse { call, topic, channel, error } => {
                 self.machine.block(&channel_of(topic, channel), CallId(call), &Error::decode(error)?);
             }
+            Command::NameTask { task } => self.machine.name_task(Some(task).filter(|&task| task != 0)),
             Command::Seen { call } => self.machine.handle_reported(CallId(call)),
             Command::Dropped { call } => self.machine.handle_discarded(CallId(call)),
             Command::Cancel { call } => _ = self.cancelled.insert(CallId(call)),

@@ -48,6 +48,7 @@ impl Machine {
             (operation.destination().filter(|_| writing.is_some() || !self.config.independent_sends))
                 .map(|channel| ChannelKey::new(&channel.topic, &channel.name));
         let is_pipelined = pipeline.is_some();
+        let sender = self.sender(caller.id, writing.map(|writing| writing.writer));
         let call = operation.into_call(self.config.window).map(|wire| {
             let waits_until = match wire.kind {
                 Some(Kind::Follow(follow)) => {
@@ -58,12 +59,13 @@ impl Machine {
             let mut call = Call::new(wire, Some(caller));
             (call.is_leased, call.is_pipelined, call.waits_until) = (is_leased, is_pipelined, waits_until);
             call.writer = writing.map(|writing| writing.writer);
+            call.is_placed = call.asks_for_present() && !self.config.independent_sends;
             call
         });
         // A send that is wrong in itself gets its own error, even if its channel is blocked.
         if call.is_ok()
             && let Some(error) =
-                pipeline.as_ref().and_then(|key| self.pipelines.refuse_if_blocked(key, caller.id))
+                pipeline.as_ref().and_then(|key| self.pipelines.refuse_if_blocked(key, caller.id, sender))
         {
             self.refuse_new(caller, false, writing, error);
             return caller.id;
@@ -76,15 +78,13 @@ impl Machine {
         match admitted {
             Ok(call) => {
                 if let Some(key) = pipeline {
-                    self.pipelines.push(key, caller.id);
-                } else if let Some(Kind::Delete(_)) = call.wire.kind {
-                    self.keep_sends_ahead_of(&call);
+                    self.pipelines.push(key, caller.id, sender);
                 }
-                self.route(now, call)
+                self.route_in_order(now, call)
             }
             Err(error) => {
                 if let Some(key) = pipeline {
-                    self.pipelines.block(&key, caller.id, &error);
+                    self.pipelines.block(&key, caller.id, sender, &error);
                 }
                 self.refuse_new(caller, is_attach, writing, error)
             }
@@ -136,12 +136,22 @@ impl Machine {
         self.agenda.emit(Output::Ended(caller.id, call::failed(is_attach, Failure::Refused(error))));
     }
 
-    /// Routes a call that had to wait for the cluster's description.
-    pub(super) fn route_late(&mut self, now: Instant, call: Box<Call>) {
-        if let Some(caller) = call.caller {
-            self.agenda.cancel(caller.deadline, Timer::Unrouted(caller.id));
+    /// Routes the calls that had to wait for the cluster's description.
+    pub(super) fn route_late(&mut self, now: Instant) {
+        let late = self.unrouted.iter().filter(|(_, call)| !call.is_in_line).map(|(&id, _)| id);
+        for id in Vec::from_iter(late) {
+            // A refusal takes the channel's later sends with it.
+            if let Some(call) = self.take_unrouted(id) {
+                self.route(now, call);
+            }
         }
-        self.route(now, call);
+    }
+
+    pub(super) fn take_unrouted(&mut self, id: CallId) -> Option<Box<Call>> {
+        let call = self.unrouted.remove(&id)?;
+        let deadline = call.caller.expect("only the application's calls are unrouted").deadline;
+        self.agenda.cancel(deadline, Timer::Unrouted(id));
+        Some(call)
     }
 
     /// Gives a call its number in a shard, behind any commit that was waiting for the same channel.
@@ -227,6 +237,9 @@ impl Machine {
             && !call.is_for_tail
             && call.wait_at_end(now, followed)
         {
+            if std::mem::take(&mut call.is_placed) {
+                self.order.end_query(&call);
+            }
             return self.route(now, call);
         }
         match (&call.wire.kind, answer.kind) {
@@ -298,13 +311,15 @@ impl Machine {
         Some(first)
     }
 
-    pub(super) fn expire_unrouted(&mut self, id: CallId) {
-        if let Some(call) = self.unrouted.remove(&id) {
-            self.give_up(&call, self.unavailable());
+    pub(super) fn expire_unrouted(&mut self, now: Instant, id: CallId) {
+        match self.take_unrouted(id) {
+            Some(call) if call.is_in_line && self.cluster.is_some() => self.expire_in_line(now, call),
+            Some(call) => self.give_up(&call, self.unavailable()),
+            None => {}
         }
     }
 
-    /// Ends the calls that wait for the cluster's description, and the sends that wait out an overload.
+    /// Ends the calls that wait for the cluster's description or for a query, and the sends that wait out an overload.
     pub(super) fn give_up_unnumbered(&mut self, cause: &Error) {
         while let Some((_, call)) = self.unrouted.pop_first() {
             self.give_up(&call, cause.clone());
@@ -349,6 +364,9 @@ impl Machine {
         let Some(mut caller) = call.caller else { return };
         *self.queued.count_of(call) -= 1 + call.merged.len();
         self.queued.bytes -= call.bytes();
+        if call.is_placed && !call.is_in_line {
+            self.order.end_query(call);
+        }
         if let Some(writer) = call.writer {
             return self.end_write(writer, caller.id, call.bytes(), ending);
         }
@@ -382,7 +400,12 @@ impl Machine {
         };
         match shard {
             Some(shard) if call.is_pipelined => self.enqueue_send(now, shard, call),
-            Some(shard) => self.enqueue(now, shard, call),
+            Some(shard) => {
+                if let Some(Kind::Delete(_)) = call.wire.kind {
+                    self.keep_sends_ahead_of(&call);
+                }
+                self.enqueue(now, shard, call)
+            }
             None => self.give_up(&call, Error::new(Code::WrongShard, "the cluster has no such shard")),
         }
     }

@@ -10,7 +10,7 @@ use runnel_proto::{Code, Error, ShardId, Token};
 use slab::Slab;
 
 use super::{Machine, Phase};
-use crate::agenda::{CallId, ConnectionId, Ending, HoldId, Output, Timer};
+use crate::agenda::{CallId, CallNumber, ConnectionId, Ending, HoldId, Output, Timer};
 use crate::call::{Call, Caller};
 use crate::connection::{Haste, LINGER};
 use crate::hold::Hold;
@@ -268,6 +268,13 @@ impl Machine {
         let (shard, window) = (self.hold(id).shard, self.config.window);
         self.withdraw_reattach(id);
         self.hasten_commits(now, id);
+        let reattach = Call::new(self.hold(id).call(Kind::Reattach(wire::Reattach::default())), None);
+        if self.order.must_wait(&reattach) {
+            // No call has this number. The hold is restarted again when its channel's earlier calls have theirs.
+            self.hold(id).restart(CallNumber(0), window, 0, 0);
+            self.wait_in_line(now, reattach);
+            return self.announce(id);
+        }
         let number = self.session(shard).next_number();
         let (deadline, elapsed) =
             self.loans.get(&id).map_or((0, 0), |terms| (terms.deadline, terms.elapsed(now)));
@@ -325,7 +332,7 @@ impl Machine {
                         terms.begin_renewal(now);
                     }
                 }
-                self.enqueue(now, shard, call);
+                self.enqueue_in_order(now, shard, call);
                 true
             }
             Err(error) => {
@@ -338,7 +345,17 @@ impl Machine {
     fn enqueue_own_detach(&mut self, now: Instant, id: HoldId) {
         let hold = self.hold(id);
         let (shard, detach) = (hold.shard, hold.call(Kind::Detach(Empty {})));
-        self.enqueue(now, shard, Call::new(detach, None));
+        self.enqueue_in_order(now, shard, Call::new(detach, None));
+    }
+
+    /// Gives a hold's call its number, as soon as it can change the answer to no earlier query.
+    fn enqueue_in_order(&mut self, now: Instant, shard: ShardId, mut call: Box<Call>) {
+        if self.order.must_wait(&call) {
+            call.wire.shard = shard.0;
+            self.wait_in_line(now, call);
+        } else {
+            self.enqueue(now, shard, call);
+        }
     }
 
     /// Lets `consume` take from a hold's buffer, and sees to the credit for it.

@@ -6,7 +6,7 @@ use runnel_proto::Error;
 
 use super::Machine;
 use super::room::no_room;
-use crate::agenda::{CallId, HoldId, MemberId, Timer};
+use crate::agenda::{CallId, HoldId, MemberId};
 use crate::call::Call;
 use crate::channel::Channel;
 use crate::connection::Haste;
@@ -29,7 +29,7 @@ impl Machine {
     }
 
     /// Makes one call or member with an id from a second series, which must be apart from the application's. Such
-    /// ids say nothing of the order among the application's calls, so an append is independent of all others.
+    /// ids say nothing of the order among the application's calls, so an append is independent of all others, and no call waits for a query.
     pub fn aside<T>(&mut self, id: u64, make: impl FnOnce(&mut Machine) -> T) -> T {
         let before = (self.last_call, self.last_member, self.config.independent_sends);
         (self.last_call, self.last_member, self.config.independent_sends) = (id - 1, id - 1, true);
@@ -74,16 +74,16 @@ impl Machine {
 
     /// Blocks a channel as if the machine had refused a send with this id, which the driver has refused itself.
     pub fn block(&mut self, channel: &Channel, send: CallId, cause: &Error) {
-        self.pipelines.block(&ChannelKey::new(&channel.topic, &channel.name), send, cause);
+        let sender = self.sender(send, None);
+        self.pipelines.block(&ChannelKey::new(&channel.topic, &channel.name), send, sender, cause);
     }
 
     /// Ends calls as their deadlines would, or with `spares_sent` only those that have not been sent. This takes time
     /// in proportion to all unanswered calls, so cancel many at once.
     pub fn cancel(&mut self, now: Instant, ids: &BTreeSet<CallId>, spares_sent: bool) {
         for &id in ids {
-            if let Some(caller) = self.unrouted.get(&id).and_then(|call| call.caller) {
-                self.agenda.cancel(caller.deadline, Timer::Unrouted(id));
-                self.expire_unrouted(id);
+            if self.unrouted.contains_key(&id) {
+                self.expire_unrouted(now, id);
             } else if self.room_waiters.contains_key(&id) {
                 self.end_wait(id, Err(no_room()));
             }
@@ -105,6 +105,7 @@ impl Machine {
                 self.expire(now, shard, number);
             }
         }
+        self.advance_lines(now);
     }
 
     /// Makes everything urgent that is waiting for another request to ride with.

@@ -124,14 +124,17 @@ impl Machine {
             return None;
         }
         let due = self.commits.join_interval(now, id)?;
-        let wire = self.holds[id.0 as usize].call(Kind::Commit(position));
-        let topic = self.cluster.as_ref()?.topic(&wire.topic)?;
-        if self.commits.waiting_for(&wire.channel).is_some() || has_tight_limits(topic, self.config.window) {
+        let mut commit = Call::new(self.holds[id.0 as usize].call(Kind::Commit(position)), None);
+        let topic = self.cluster.as_ref()?.topic(&commit.wire.topic)?;
+        if self.commits.waiting_for(&commit.wire.channel).is_some()
+            || self.order.is_busy(&commit)
+            || has_tight_limits(topic, self.config.window)
+        {
             return None;
         }
-        let caller = self.new_caller(deadline);
+        let caller = *commit.caller.insert(self.new_caller(deadline));
         self.queued.calls += 1;
-        self.commits.keep(id, Call::new(wire, Some(caller)));
+        self.commits.keep(id, commit);
         self.agenda.set(due, Timer::Commit(id));
         Some(caller.id)
     }

@@ -2,7 +2,7 @@
 //!
 //! Its other methods are grouped by what they concern: `transport` turns bytes into events and requests
 //! into bytes, `routing` keeps each session open at its shard's leader, `calls` sees each call to its
-//! one ending, `sends` keeps each channel's sends in order, `room` has senders wait, `writers` streams sends,
+//! one ending, `order` keeps changes behind earlier queries, `sends` keeps each channel's sends in order, `room` has senders wait, `writers` streams sends,
 //! `tails` streams reads, `holds` looks after deliveries, `merging` after commits, `pools` after members and their loans, and `bearer` after
 //! the access token. `hosts` has what only drivers in other languages need.
 
@@ -12,6 +12,7 @@ mod holds;
 mod hosts;
 mod isolation;
 mod merging;
+mod order;
 mod pools;
 mod room;
 mod routing;
@@ -130,9 +131,12 @@ pub struct Machine {
     has_asked: bool,
     leaders: BTreeMap<ShardId, Leader>,
     sessions: Sessions,
-    /// Calls that wait for the cluster's description.
+    /// Calls that wait for the cluster's description, or for an earlier query of their channel.
     unrouted: BTreeMap<CallId, Box<Call>>,
+    order: order::Order,
     pipelines: Pipelines,
+    /// Who makes the next sends, if the driver can tell.
+    task: Option<u64>,
     pressure: Pressure<ConnectionId, CallId>,
     room_waiters: BTreeMap<CallId, RoomWaiter>,
     has_room_timer: bool,
@@ -180,7 +184,9 @@ impl Machine {
             leaders: BTreeMap::new(),
             sessions: Sessions::default(),
             unrouted: BTreeMap::new(),
+            order: order::Order::default(),
             pipelines: Pipelines::default(),
+            task: Some(0),
             pressure: Pressure::default(),
             room_waiters: BTreeMap::new(),
             has_room_timer: false,
@@ -232,7 +238,7 @@ impl Machine {
         while let Some(timer) = self.agenda.next_due(now) {
             match timer {
                 Timer::Deadline(shard, number) => self.expire(now, shard, number),
-                Timer::Unrouted(id) => self.expire_unrouted(id),
+                Timer::Unrouted(id) => self.expire_unrouted(now, id),
                 Timer::Throttled(shard, id) => self.expire_throttled(shard, id),
                 Timer::Unpause(shard) => self.release_sends(now, shard),
                 Timer::Room => self.poll_room(now),
@@ -255,6 +261,7 @@ impl Machine {
                 Timer::Abort => self.abort(),
             }
         }
+        self.advance_lines(now);
     }
 
     /// Refuses new calls, ends the follows that wait, leaves every pool and detaches every hold. [`Output::Closed`] follows once the
@@ -302,6 +309,7 @@ impl Machine {
         }
         self.retries_before_closing = self.stats().retries;
         self.sessions.clear();
+        self.order = order::Order::default();
         self.agenda.cancel_all();
         self.agenda.emit(Output::Closed);
     }

@@ -9,11 +9,11 @@ use runnel_proto::wire::{answer, call::Kind};
 use runnel_proto::{Code, Error, ShardId};
 
 use super::{Machine, Phase};
-use crate::agenda::{CallId, ConnectionId, Ending, Timer};
+use crate::agenda::{CallId, ConnectionId, Ending, Timer, WriterId};
 use crate::call::Call;
 use crate::connection::Haste;
 use crate::outcome::{Failure, Reply};
-use crate::pipelines::{ChannelKey, Place, Slot};
+use crate::pipelines::{ChannelKey, Place, Sender, Slot};
 use crate::session::State;
 use crate::time::Instant;
 
@@ -21,8 +21,22 @@ use crate::time::Instant;
 const ANSWER_MARGIN: Duration = Duration::from_millis(500);
 
 impl Machine {
-    /// The application has been given a call's ending. After a send is refused, the machine refuses all new
-    /// sends to that channel until it hears this of the send, or of one that was refused because of it.
+    /// Says which task or thread makes the sends that follow. Without a name, each send may be another task's.
+    /// A driver that never calls this has one task.
+    pub fn name_task(&mut self, task: Option<u64>) {
+        self.task = task;
+    }
+
+    pub(super) fn sender(&self, send: CallId, writer: Option<WriterId>) -> Sender {
+        match (writer, self.task) {
+            (Some(writer), _) => Sender::Anyone(writer.0),
+            (None, Some(task)) => Sender::Task(task),
+            (None, None) => Sender::Anyone(send.0),
+        }
+    }
+
+    /// The application has been given a call's ending. After a send is refused, the machine refuses all new sends to that
+    /// channel until it hears this of a send that was refused with it, and a [task's](Self::name_task) until that is one of its own.
     pub fn handle_reported(&mut self, call: CallId) {
         self.pipelines.forget_refusal(call, true);
     }
@@ -103,8 +117,10 @@ impl Machine {
                     .wire
                     .previous = 0;
             }
-            Place::Throttled(shard) if !has_succeeded => {
-                let later = self.take_throttled(shard, next.id);
+            // A machine that has closed ends them all by itself.
+            Place::Unrouted if self.phase == Phase::Closed => {}
+            Place::Throttled(_) | Place::Unrouted if !has_succeeded => {
+                let later = self.take_send(next);
                 self.give_up(&later, Code::EarlierSendRefused.into());
             }
             _ => {}
@@ -214,12 +230,7 @@ impl Machine {
                 self.withdraw(shard, number).expect("a numbered send is in its session")
             }
             Place::Throttled(shard) => self.take_throttled(shard, slot.id),
-            Place::Unrouted => {
-                let call = self.unrouted.remove(&slot.id).expect("the send is unrouted");
-                let deadline = call.caller.expect("only the application makes sends").deadline;
-                self.agenda.cancel(deadline, Timer::Unrouted(slot.id));
-                call
-            }
+            Place::Unrouted => self.take_unrouted(slot.id).expect("the send is unrouted"),
         }
     }
 }

@@ -72,6 +72,8 @@ pub(super) struct Tail {
     course: Course,
     /// Whether a replay's next or present call is its first for the page ahead.
     is_ahead: bool,
+    /// Whether its next call is its first, which has its place among the client's calls.
+    is_new: bool,
     /// What its next call asks for.
     next: Follow,
     timeout: Duration,
@@ -140,7 +142,7 @@ impl Tail {
 impl Machine {
     /// Begins a tail, whose id is from the series of calls.
     ///
-    /// Its first call is `first`. The later ones go on from there, and wait for as long, or for 30 s if it does not wait.
+    /// Its first call is `first`, which takes its place among the client's calls now. The later ones go on from there, and wait for as long, or for 30 s if it does not wait.
     /// The tail fails if the cluster says nothing for such a wait and the `timeout`, or at most twice the `timeout`.
     /// A `window` of 0 means 1 MiB.
     pub fn open_tail(&mut self, now: Instant, timeout: Duration, channel: Channel, first: Follow) -> TailId {
@@ -174,6 +176,7 @@ impl Machine {
             channel,
             course,
             is_ahead: false,
+            is_new: true,
             next,
             timeout,
             state: State::Idle,
@@ -200,12 +203,18 @@ impl Machine {
 
     /// Makes a tail's next call, if its last has ended and all its pages have been taken. Says whether it did.
     pub fn continue_tail(&mut self, now: Instant, id: TailId) -> bool {
+        let keeps_order = !self.config.independent_sends;
         let tail = self.tail(id);
         if !matches!(tail.state, State::Idle) || !tail.pages.is_empty() {
             return false;
         }
         tail.state = State::Asking(None);
+        let is_first = std::mem::take(&mut tail.is_new);
         match tail_call(now, id, tail).and_then(|call| self.admit(call)) {
+            Ok(mut call) if is_first => {
+                call.is_placed = keeps_order && call.asks_for_present();
+                self.route_in_order(now, call)
+            }
             Ok(call) => self.route(now, call),
             Err(error) => self.end_tail_call(id, Ending::Done(Err(Failure::Refused(error)))),
         }
@@ -228,6 +237,7 @@ impl Machine {
                 self.session(shard).called_off.push(number);
                 self.enlist(shard, Haste::By(now + LINGER));
             }
+            self.advance_lines(now);
         }
     }
 

@@ -123,6 +123,7 @@ impl Machine {
             (Some(node), event) => self.handle_node_event(now, id, node, event),
             (None, _) => {}
         }
+        self.advance_lines(now);
     }
 
     /// The next bytes to write. Poll whenever the socket can take more, until it gives `None`. The calls
@@ -294,9 +295,7 @@ impl Machine {
             self.learn_route(now, route);
         }
         self.seek_with(now, node);
-        while let Some((_, call)) = self.unrouted.pop_first() {
-            self.route_late(now, call);
-        }
+        self.route_late(now);
     }
 
     fn handle_node_event(&mut self, now: Instant, id: ConnectionId, node: NodeId, event: event::Kind) {

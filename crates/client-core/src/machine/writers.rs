@@ -18,7 +18,7 @@ use crate::channel::Channel;
 use crate::connection::{Haste, LINGER};
 use crate::operation::Operation;
 use crate::outcome::{Failure, Reply};
-use crate::pipelines::Place;
+use crate::pipelines::{ChannelKey, Place};
 use crate::time::Instant;
 
 /// A writer with this many unanswered sends, or this many bytes in them, has no room.
@@ -206,9 +206,9 @@ impl Machine {
     pub fn refuse_write(&mut self, id: WriterId, error: Error) {
         let (send, writer) = (self.new_call_id(), self.writer(id));
         if writer.failure.is_none() {
-            let channel = writer.channel.clone();
+            let key = ChannelKey::new(&writer.channel.topic, &writer.channel.name);
             writer.note_failure(send, Failure::Refused(error.clone()));
-            self.block(&channel, send, &error);
+            self.pipelines.block(&key, send, self.sender(send, Some(id)), &error);
         }
     }
 

@@ -47,7 +47,7 @@ fn a_failover_repeats_what_is_unanswered_under_its_old_number() {
 #[test]
 fn at_its_deadline_a_call_is_unknown_only_if_it_may_have_changed_something() {
     let (mut stage, _) = Stage::holding(config());
-    let (left, looked) = (stage.send("a"), stage.call(Operation::Inspect("chat".into())));
+    let (left, looked) = (stage.send("a"), stage.call(Operation::Inspect("other".into())));
     stage.stalled.insert(1);
     let stayed = stage.send("b");
     stage.wait(DEADLINE_MS - 1);
@@ -75,7 +75,7 @@ fn a_client_that_reaches_no_node_says_why() {
 #[test]
 fn a_forgotten_session_repeats_nothing_that_may_have_taken_effect() {
     let (mut stage, hold) = Stage::holding(config());
-    let (left, looked) = (stage.send("a"), stage.call(Operation::Inspect("chat".into())));
+    let (left, looked) = (stage.send("a"), stage.call(Operation::Inspect("other".into())));
     stage.deliver(1, [1]);
     stage.tell(2, event::Kind::Route(route(2, 2)));
     let stayed = stage.send("b");

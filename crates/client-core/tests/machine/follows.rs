@@ -8,7 +8,7 @@ use runnel_proto::{Code, Token};
 use crate::stage::{DEADLINE_MS, SESSION, Stage, at, config, refused, sent};
 
 fn follow(stage: &mut Stage) -> CallId {
-    stage.call(Operation::Follow("chat".into(), Follow { wait: 5_000, ..Follow::default() }))
+    stage.call(Operation::Follow("chat".into(), Follow { wait: 5_000, goes_on: true, ..Follow::default() }))
 }
 
 #[test]
@@ -43,7 +43,10 @@ fn a_follow_that_is_sent_again_waits_only_for_what_is_left() {
         stage.wait(pause);
         stage.elect(2, term);
         let asked = stage.calls().pop().and_then(|call| call.kind);
-        assert_eq!(asked, Some(call::Kind::Follow(Follow { wait: left, ..Follow::default() })));
+        assert_eq!(
+            asked,
+            Some(call::Kind::Follow(Follow { wait: left, goes_on: true, ..Follow::default() }))
+        );
     }
 }
 

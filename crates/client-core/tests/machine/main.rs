@@ -9,6 +9,7 @@ mod holds;
 mod hosts;
 mod members;
 mod merging;
+mod order;
 mod pools;
 mod relays;
 mod routing;

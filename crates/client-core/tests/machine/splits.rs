@@ -111,7 +111,7 @@ fn a_follow_goes_on_at_the_parent_when_a_salvage_has_undone_the_split() {
     let before = stage.cluster.clone();
     split(&mut stage);
     reopen(&mut stage);
-    let follow = wire::Follow { wait: 5_000, ..wire::Follow::default() };
+    let follow = wire::Follow { wait: 5_000, goes_on: true, ..wire::Follow::default() };
     let follow = stage.call(runnel_client_core::Operation::Follow("chat".into(), follow));
     stage.calls();
 

@@ -62,7 +62,8 @@ fn a_refusal_ends_the_writer_and_blocks_the_channel_until_it_is_seen() {
     assert_eq!(stage.machine.stored(writer), 1);
 
     stage.machine.handle_discarded(room);
-    stage.send("in ignorance");
+    let ignorant = stage.send("in ignorance");
+    stage.machine.handle_discarded(ignorant);
     stage.machine.handle_reported(flush);
     write(&mut stage, writer, &["d"]);
     stage.send("b");

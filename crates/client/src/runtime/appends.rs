@@ -29,6 +29,7 @@ impl PendingAppends {
         let first = handle.turn(|state| {
             let (now, deadline) = patience.starting_now();
             let mut calls = (appends.into_iter()).map(|(channel, append)| {
+                state.machine.name_task(Some(super::pending::current_task()));
                 state.machine.call(now, deadline, Operation::Append(channel, append))
             });
             let first = calls.next()?;

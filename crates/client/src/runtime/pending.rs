@@ -1,10 +1,11 @@
 //! A call that has been made, and the three things that can be done with it: await, tag or drop.
 
-use std::fmt;
+use std::hash::BuildHasher;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 use std::time::Instant;
+use std::{fmt, thread};
 
 use runnel_proto::wire::{Cluster, Followed, Paused};
 
@@ -32,12 +33,19 @@ pub(super) const FOLLOWED: Finish<Followed> =
 pub(super) const CLUSTER: Finish<Arc<Cluster>> =
     Finish::Reply(|reply| if let Reply::Cluster(cluster) = reply { Some(cluster) } else { None });
 
+/// Names the caller's task, or its thread if it has none.
+pub(super) fn current_task() -> u64 {
+    let hasher = foldhash::fast::FixedState::default();
+    tokio::task::try_id()
+        .map_or_else(|| hasher.hash_one((0, thread::current().id())), |task| hasher.hash_one(task))
+}
+
 /// A call that has already taken its place in the order. Await it for its [`Outcome`].
 ///
 /// Dropping it does not cancel the call. An attach that is dropped is detached once it is answered.
 ///
 /// If a send is refused, so is every later send to its channel until one of those refusals has been awaited or
-/// taken from the inbox, or all of them have been dropped. A failed send that nobody has looked at for a second is
+/// taken from the inbox, or all of them have been dropped. That holds for each task's own. A failed send that nobody has looked at for a second is
 /// logged as a warning.
 pub struct Pending<T> {
     handle: Handle,
@@ -86,6 +94,7 @@ impl<T> Pending<T> {
         operation: Operation,
     ) -> Pending<T> {
         Pending::new(handle, patience, finish, |state, now, deadline| {
+            state.machine.name_task(Some(current_task()));
             state.machine.call(now, deadline, operation)
         })
     }

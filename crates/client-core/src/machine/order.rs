@@ -1,0 +1,156 @@
+//! Keeps a change of a channel behind the client's earlier queries of it.
+//!
+//! A leader answers a query from a state that has all earlier calls, and perhaps later ones: it applies entries in batches,
+//! a read waits for the disk, and after a failover the query comes again when later calls have been applied. So only the
+//! client can give a query its place. A call that changes the channel waits here, without a number, until those queries have
+//! ended, and the channel's later calls wait behind it. No other channel waits.
+
+use std::collections::VecDeque;
+
+use runnel_proto::wire::call::Kind;
+use runnel_proto::{Code, Error};
+
+use super::Machine;
+use crate::agenda::{CallId, Timer};
+use crate::call::Call;
+use crate::connection::Haste;
+use crate::pipelines::{ChannelKey, ChannelMap, KeyOf};
+use crate::time::Instant;
+
+#[derive(Debug, Default)]
+pub(super) struct Order {
+    /// Only the channels that have an unanswered query. Nothing iterates over it.
+    lines: ChannelMap<Line>,
+    /// The channels whose last query has ended, and whose calls have yet to be let go.
+    ready: Vec<ChannelKey>,
+}
+
+#[derive(Debug, Default)]
+struct Line {
+    /// The unanswered queries that are ahead of all that waits.
+    queries: usize,
+    waiting: VecDeque<Waiting>,
+}
+
+#[derive(Debug)]
+enum Waiting {
+    /// The application's call. It is among the machine's unrouted calls, unless it has ended.
+    Call(CallId),
+    /// The machine's own detach or reattach.
+    Own(Box<Call>),
+}
+
+impl Order {
+    /// Whether a change of this call's channel would have to wait.
+    pub fn is_busy(&self, call: &Call) -> bool {
+        !self.lines.is_empty() && self.lines.contains_key(&KeyOf::call(call))
+    }
+
+    #[inline]
+    pub fn must_wait(&self, call: &Call) -> bool {
+        !self.lines.is_empty()
+            && self.lines.get(&KeyOf::call(call)).is_some_and(|line| match call.wire.kind {
+                // It only keeps a hold alive, which a slow read must not prevent.
+                Some(Kind::Extend(_)) => false,
+                _ => !line.waiting.is_empty() || !call.only_looks(),
+            })
+    }
+
+    /// Call when a query [has its place](Call::is_placed) no longer.
+    pub fn end_query(&mut self, query: &Call) {
+        let key = KeyOf::call(query);
+        let line = self.lines.get_mut(&key).expect("a query's line lasts until it ends");
+        line.queries -= 1;
+        if line.queries == 0 && line.waiting.is_empty() {
+            self.lines.remove(&key);
+        } else if line.queries == 0 {
+            self.ready.push(ChannelKey::of(query));
+        }
+    }
+
+    fn begin_query(&mut self, query: &Call) {
+        self.lines.entry(ChannelKey::of(query)).or_default().queries += 1;
+    }
+}
+
+impl Machine {
+    /// Routes a new call, as soon as it can change the answer to no earlier query.
+    #[inline]
+    pub(super) fn route_in_order(&mut self, now: Instant, call: Box<Call>) {
+        if self.order.must_wait(&call) {
+            return self.wait_in_line(now, call);
+        }
+        if call.is_placed {
+            self.order.begin_query(&call);
+        }
+        self.route(now, call);
+    }
+
+    #[cold]
+    pub(super) fn wait_in_line(&mut self, now: Instant, mut call: Box<Call>) {
+        if let Some(hold) = self.commits.waiting_for(&call.wire.channel) {
+            self.hasten_commits(now, hold);
+        }
+        let line = self.order.lines.get_mut(&KeyOf::call(&call)).expect("the call must wait");
+        let Some(caller) = call.caller else { return line.waiting.push_back(Waiting::Own(call)) };
+        line.waiting.push_back(Waiting::Call(caller.id));
+        call.is_in_line = true;
+        self.agenda.set(caller.deadline, Timer::Unrouted(caller.id));
+        self.unrouted.insert(caller.id, call);
+    }
+
+    /// Ends a call that can wait no longer for an earlier query.
+    pub(super) fn expire_in_line(&mut self, now: Instant, mut call: Box<Call>) {
+        self.note_renewal(now, &call);
+        if call.is_detach() {
+            // The shard keeps the token until it is detached, so the machine goes on by itself.
+            self.wait_in_line(now, Call::new(call.wire.clone(), None));
+            call.is_sent = true;
+        }
+        let why = "an earlier read of the channel by this client was not answered by the deadline";
+        self.give_up(&call, Error::new(if call.is_sent { Code::Deadline } else { Code::Unavailable }, why));
+    }
+
+    /// Lets go of the calls whose queries have ended. Call after any input that may have ended one.
+    #[inline]
+    pub(super) fn advance_lines(&mut self, now: Instant) {
+        while let Some(key) = self.order.ready.pop() {
+            self.advance_line(now, &key);
+        }
+    }
+
+    fn advance_line(&mut self, now: Instant, key: &ChannelKey) {
+        let Some(mut waiting) = self.order.lines.remove(key).map(|line| line.waiting) else { return };
+        while let Some(next) = waiting.pop_front() {
+            let call = match &next {
+                Waiting::Call(id) => self.unrouted.get(id),
+                Waiting::Own(call) => Some(call),
+            };
+            let Some(call) = call else { continue };
+            if self.order.must_wait(call) {
+                waiting.push_front(next);
+                self.order.lines.get_mut(key).expect("a query has just been let go").waiting = waiting;
+                return;
+            }
+            let shard =
+                self.cluster.as_ref().and_then(|it| it.shard_of(&call.wire.topic, &call.wire.channel));
+            match next {
+                Waiting::Call(id) => {
+                    let mut call = self.take_unrouted(id).expect("it has just been looked at");
+                    call.is_in_line = false;
+                    self.route_in_order(now, call);
+                }
+                Waiting::Own(call) if call.is_detach() => self.route(now, call),
+                Waiting::Own(reattach) => {
+                    if let Some(hold) = shard.and_then(|shard| self.hold_by_token(shard, reattach.token())) {
+                        self.restart(now, hold);
+                    }
+                }
+            }
+            // It has waited already, even if it is a writer's.
+            if let Some(shard) = shard.filter(|shard| self.sessions.get(shard).is_some()) {
+                self.enlist(shard, Haste::Now);
+            }
+        }
+    }
+}

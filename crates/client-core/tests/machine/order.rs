@@ -1,0 +1,141 @@
+//! A query's place among its client's calls, and whom a refusal blocks.
+
+use runnel_client_core::{CallId, HoldOperation, Operation, Start};
+use runnel_proto::Code;
+use runnel_proto::wire::{self, Follow, Followed, answer, call};
+
+use crate::stage::{DEADLINE_MS, NOTHING, SESSION, Stage, at, config, refused};
+
+fn open() -> Stage {
+    let mut stage = Stage::new(config());
+    stage.is_attentive = false;
+    stage.call(Operation::Inspect("other".into()));
+    stage.opened(1, 1, SESSION);
+    stage.requests();
+    stage
+}
+
+fn read(stage: &mut Stage) -> CallId {
+    stage.call(Operation::Read("chat".into(), Start::Oldest, 0))
+}
+
+fn page() -> answer::Kind {
+    answer::Kind::Page(wire::Page::default())
+}
+
+/// The kinds of the calls that have been sent since this was last asked.
+fn sent(stage: &mut Stage) -> Vec<String> {
+    let kind = |call: wire::Call| format!("{:?}", call.kind.unwrap()).split('(').next().unwrap().to_owned();
+    stage.calls().into_iter().map(kind).collect()
+}
+
+#[test]
+fn a_change_waits_for_the_earlier_queries_of_its_channel_through_a_failover() {
+    let mut stage = open();
+    read(&mut stage);
+    read(&mut stage);
+    stage.send("a");
+    read(&mut stage);
+    stage.send("b");
+    stage.call(Operation::Send("another".into(), "c".into(), Vec::new()));
+    assert_eq!(sent(&mut stage), ["Read", "Read", "Send"]);
+
+    stage.answer(1, 2, page());
+    stage.elect(2, 2);
+    assert_eq!(sent(&mut stage), ["Inspect", "Read", "Send"]);
+    stage.answer(2, 3, page());
+    assert_eq!(sent(&mut stage), ["Send", "Read"]);
+    stage.answer(2, 6, refused(Code::NoSuchChannel));
+    assert_eq!(Vec::from_iter(stage.calls().iter().map(|call| (call.number, call.previous))), [(7, 5)]);
+}
+
+#[test]
+fn a_follow_looks_before_it_waits_and_then_holds_nothing_back() {
+    let mut stage = open();
+    let asked = Follow { wait: 5_000, ..Follow::default() };
+    stage.call(Operation::Follow("chat".into(), asked));
+    stage.send("a");
+    let kinds = Vec::from_iter(stage.calls().into_iter().filter_map(|call| call.kind));
+    assert_eq!(kinds, [call::Kind::Follow(Follow { wait: 0, ..asked })]);
+    let end = Followed { after: Some(at(7)), end: Some(at(7)), ..Followed::default() };
+    stage.answer(1, 2, answer::Kind::Followed(end.into()));
+    assert_eq!(sent(&mut stage), ["Follow", "Send"]);
+}
+
+#[test]
+fn a_hold_s_calls_pass_no_send_that_waits_for_a_read() {
+    let (mut stage, hold) = Stage::holding(config());
+    read(&mut stage);
+    stage.send("reply");
+    stage.call_hold(hold, HoldOperation::Commit(at(1)));
+    stage.call_hold(hold, HoldOperation::Fail);
+    stage.deliver(1, [2]);
+    assert_eq!(sent(&mut stage), ["Read"]);
+    assert_eq!(stage.take_all(hold), NOTHING);
+    stage.answer(1, 2, page());
+    assert_eq!(sent(&mut stage), ["Send", "Commit", "Fail", "Reattach"]);
+}
+
+#[test]
+fn a_call_that_waits_for_a_read_ends_by_its_deadline_and_a_detach_goes_on() {
+    let (mut stage, hold) = Stage::holding(config());
+    let late = stage.deadline() + std::time::Duration::from_secs(60);
+    stage.machine.call(stage.now, late, Operation::Read("chat".into(), Start::Oldest, 0));
+    let calls = [stage.send("a"), stage.machine.detach(stage.now, stage.deadline(), hold)];
+    stage.wait(DEADLINE_MS);
+    assert_eq!(calls.map(|call| stage.outcome(call)), ["refused UNAVAILABLE", "unknown DEADLINE"]);
+    assert_eq!(sent(&mut stage), ["Read"]);
+    stage.answer(1, 2, page());
+    assert_eq!(sent(&mut stage), ["Detach"]);
+}
+
+#[test]
+fn a_send_that_waits_for_a_read_is_refused_if_the_send_before_it_ends_as_unknown() {
+    let mut stage = open();
+    let first = stage.send("a");
+    stage.wait(1_000);
+    read(&mut stage);
+    let second = stage.send("b");
+    stage.wait(DEADLINE_MS - 1_000);
+    assert_eq!(
+        [first, second].map(|it| stage.outcome(it)),
+        ["unknown DEADLINE", "refused EARLIER_SEND_REFUSED"]
+    );
+}
+
+fn send_as(stage: &mut Stage, task: Option<u64>) -> CallId {
+    stage.machine.name_task(task);
+    stage.send("")
+}
+
+#[test]
+fn a_look_at_a_refusal_frees_the_channel_for_no_task_that_has_refusals_of_its_own() {
+    for looks_at_cause in [true, false] {
+        let mut stage = open();
+        let tasks = if looks_at_cause { [1, 2, 2] } else { [2, 2, 1] };
+        let calls = tasks.map(|task| (task, send_as(&mut stage, Some(task))));
+        let of = |task| calls.iter().find(|call| call.0 == task).unwrap().1;
+        stage.answer(1, 2, refused(Code::TopicFull));
+        stage.machine.handle_reported(of(1));
+        let next = [1, 2, 3].map(|task| send_as(&mut stage, Some(task)));
+        assert_eq!(next.map(|it| stage.outcome(it)), ["waiting", "refused EARLIER_SEND_REFUSED", "waiting"]);
+
+        stage.machine.handle_reported(of(2));
+        let again = send_as(&mut stage, Some(2));
+        assert_eq!(stage.outcome(again), "waiting");
+    }
+}
+
+#[test]
+fn without_names_for_tasks_each_refusal_must_be_seen_or_dropped() {
+    let mut stage = open();
+    let calls = [(); 2].map(|()| send_as(&mut stage, None));
+    stage.answer(1, 2, refused(Code::TopicFull));
+    stage.machine.handle_reported(calls[0]);
+    let blocked = send_as(&mut stage, None);
+    assert_eq!(stage.outcome(blocked), "refused EARLIER_SEND_REFUSED");
+    stage.machine.handle_reported(blocked);
+    stage.machine.handle_discarded(calls[1]);
+    let again = send_as(&mut stage, None);
+    assert_eq!(stage.outcome(again), "waiting");
+}
