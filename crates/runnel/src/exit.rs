@@ -32,6 +32,10 @@ pub fn after_effect(error: anyhow::Error, done: impl std::fmt::Display) -> anyho
     }
 }
 
+pub fn is_partly_done(error: &anyhow::Error) -> bool {
+    error.is::<PartlyDone>()
+}
+
 /// What a command had done before a refusal. The refusal stays inside the error, for `--json` to print.
 #[derive(Debug)]
 struct PartlyDone(String);

@@ -15,6 +15,7 @@ mod log;
 mod memory;
 mod migrate;
 mod output;
+mod pipe;
 mod provider;
 mod quota;
 #[cfg(test)]

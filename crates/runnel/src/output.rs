@@ -37,7 +37,18 @@ impl std::error::Error for ReaderGone {}
 
 pub fn write(bytes: &[u8]) -> Result<()> {
     let mut stdout = io::stdout().lock();
-    match stdout.write_all(bytes).and_then(|()| stdout.flush()) {
+    explain(stdout.write_all(bytes).and_then(|()| stdout.flush()))
+}
+
+/// Prints records that are then committed. See [`pipe::hand_over`](crate::pipe::hand_over).
+pub async fn hand_over(records: Vec<u8>, last_start: usize) -> Result<()> {
+    // On a thread of its own, so that Ctrl-C works while the reader is stuck.
+    let write = move || crate::pipe::hand_over(io::stdout().lock(), &records, last_start);
+    explain(tokio::task::spawn_blocking(write).await?)
+}
+
+fn explain(written: io::Result<()>) -> Result<()> {
+    match written {
         Err(error) if error.kind() == io::ErrorKind::BrokenPipe => Err(ReaderGone.into()),
         written => written.context("writing to standard output"),
     }

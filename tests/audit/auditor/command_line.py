@@ -15,7 +15,7 @@ from .record import now
 LINE_GAP = 0.01
 TAKE_OVER_GAP = 7
 SUSPENSION = 2
-DISPLACED_STATUS = 3
+REFUSED_STATUS, PARTLY_DONE_STATUS = 3, 1
 
 
 class CommandLine:
@@ -104,6 +104,7 @@ def judge(events, require):
         last[event["turn"]] = event
     for event in events:
         if event["kind"] == "exit" and event["command"] == "consume" and event["turn"] < total["turns"] - 1:
-            require("5", "Rust client: a displaced consumer ends with status 3", event["status"] == DISPLACED_STATUS, event)
+            status = PARTLY_DONE_STATUS if event["turn"] in last else REFUSED_STATUS
+            require("5", "Rust client: a displaced consumer's status says if it has committed", event["status"] == status, event)
     ended = {event["turn"] for event in events if event["kind"] == "exit" and event["command"] == "consume"}
     require("5", "Rust client: every displaced consumer ends", len(ended) == total["turns"], total)

@@ -1,4 +1,4 @@
-//! `send`, `consume` and `read`. `consume` commits a message only after it has written it out.
+//! `send`, `consume` and `read`. `consume` commits a message only after its reader has had it.
 
 use std::ffi::OsString;
 use std::io::{self, IsTerminal, Read as _};
@@ -9,18 +9,20 @@ use futures_util::FutureExt;
 use runnel_client::limits::{MAX_MESSAGE_BYTES, MAX_PAGE_ITEMS};
 use runnel_client::{Client, Failure, Header, Hold, HoldEvent, Message, Paused, Pending, Position, Start};
 use serde_json::json;
-use tokio::signal::unix::{SignalKind, signal};
 use tokio::task::coop::unconstrained;
 
 use super::channel::describe_pause;
 use super::connection::{Connection, Named};
 use super::json;
-use super::printout::Printout;
+use super::stop::Stop;
 use crate::output::{self, note, printable};
-use crate::units;
+use crate::{exit, units};
 
 /// Standard input may be endless, and one byte too many is enough for a refusal.
 const MOST_INPUT_BYTES: u64 = MAX_MESSAGE_BYTES as u64 + 1;
+
+/// `consume` prints and commits about this much at a time.
+const PRINTOUT_BYTES: usize = 64 << 10;
 
 #[derive(Debug, clap::Args)]
 pub struct Send {
@@ -116,19 +118,12 @@ pub fn describe_sent(position: Position, connection: &Connection) -> String {
 pub async fn consume(args: Consume, connection: &Connection) -> Result<()> {
     let calls = async |client: &Client| {
         let mut hold = client.attach(args.named.for_group(args.group.clone())).await?;
-        let (mut interrupt, mut terminate) =
-            (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
         let mut last_commit = None;
-        let followed = tokio::select! {
-            followed = follow(client, &mut hold, &mut last_commit, &args, connection) => followed,
-            _ = interrupt.recv() => Ok(()),
-            _ = terminate.recv() => Ok(()),
-        };
+        let followed = follow(client, &mut hold, &mut last_commit, &args, connection).await;
         // Commits are cumulative, so the last one speaks for all.
-        if let Some(commit) = last_commit {
-            commit.await?;
-        }
-        followed
+        let Some(commit) = last_commit else { return followed };
+        let ended = commit.await.map_err(Into::into).and(followed);
+        ended.map_err(|error| exit::after_effect(error, "the printed messages may be committed"))
     };
     connection.with_client(calls).await
 }
@@ -141,29 +136,30 @@ async fn follow(
     connection: &Connection,
 ) -> Result<()> {
     explain_silence(&hold.held().paused);
-    let (mut left, mut taken) = (args.limit.unwrap_or(u64::MAX), None);
+    let (mut stop, mut left, mut taken) = (Stop::listen()?, args.limit.unwrap_or(u64::MAX), None);
     while left > 0 {
-        let event = match taken.take() {
-            Some(event) => event,
-            None => hold.next_event().await,
+        let next = async {
+            match taken.take() {
+                Some(event) => event,
+                None => hold.next_event().await,
+            }
         };
+        let Some(event) = stop.unless_stopped(next).await else { break };
         match event {
             HoldEvent::Message(first) => {
-                let mut printout = Printout::default();
+                let (mut printout, mut last_start, mut last) = (Vec::new(), 0, first.position);
                 taken = Some(HoldEvent::Message(first));
                 while let Some(HoldEvent::Message(message)) = &taken {
-                    printout.add(message.position, &render(message, args.raw, connection));
+                    (last_start, last) = (printout.len(), message.position);
+                    printout.extend(render(message, args.raw, connection));
                     left -= 1;
-                    let wants_more = left > 0 && !printout.is_full();
+                    let wants_more = left > 0 && printout.len() < PRINTOUT_BYTES;
                     // Without the budget of the task, which would end a printout after 128 messages.
                     taken = wants_more.then(|| unconstrained(hold.next_event()).now_or_never()).flatten();
                 }
-                let commit = |position| {
-                    if !args.no_commit {
-                        *last_commit = Some(hold.commit(position));
-                    }
-                };
-                printout.write(commit).await?;
+                if stop.print(printout, last_start).await? && !args.no_commit {
+                    *last_commit = Some(hold.commit(last));
+                }
             }
             HoldEvent::HandedBack(held) => explain_silence(&held.paused),
             HoldEvent::Finished(_) => {

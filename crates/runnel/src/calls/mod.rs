@@ -12,11 +12,11 @@ mod lines;
 mod messages;
 mod node;
 mod parked;
-mod printout;
 mod purge;
 mod salvage;
 mod split;
 mod status;
+mod stop;
 mod tail;
 mod topic;
 mod turns;
@@ -46,8 +46,8 @@ pub enum Command {
     Tail(Connected<tail::Tail>),
     /// Take a channel from its holder, then print and commit its unread and new messages
     ///
-    /// It ends with status 3 if someone else takes the channel. Whatever a pipe has taken is committed, so use -n
-    /// and not `| head`.
+    /// If someone else takes the channel, it ends with status 1, or with 3 if it has committed nothing. What goes into
+    /// a pipe is committed once the next program has read it and all before it, so `| head` skips nothing.
     Consume(Connected<messages::Consume>),
     /// Join a pool, then print and commit the unread messages of any channel that has no holder
     Work(Connected<work::Work>),
@@ -110,7 +110,11 @@ impl<T: Args> Connected<T> {
         let failure = ended.as_ref().err().and_then(|error| error.downcast_ref::<Failure>());
         if let Some(failure) = failure.filter(|_| self.connection.json) {
             // The failure matters more than whether anyone still reads of it.
-            let _ = say!("{}", json::failure(failure));
+            let mut object = json::failure(failure);
+            if ended.as_ref().is_err_and(crate::exit::is_partly_done) {
+                object["outcome"] = "partial".into();
+            }
+            let _ = say!("{object}");
         }
         ended
     }

@@ -5,9 +5,7 @@
 
 use anyhow::Result;
 use runnel_client::limits::MAX_WAIT;
-use runnel_client::{
-    ANY_GENERATION, Channel, Client, Code, Failure, Follow, FollowStart, Message, Outcome, Position, Start,
-};
+use runnel_client::{Channel, Client, Code, Failure, Follow, FollowStart, Message, Outcome, Position, Start};
 use tokio::signal::unix::{SignalKind, signal};
 
 use super::connection::{Connection, Named};
@@ -45,21 +43,21 @@ pub async fn tail(args: Tail, connection: &Connection) -> Result<()> {
 /// Prints messages until the channel is closed or `--limit` is reached.
 async fn watch(client: &Client, args: &Tail, connection: &Connection) -> Result<()> {
     let channel = args.named.channel();
-    let mut after = position_before(client, &channel, Start::Last(args.last)).await?;
-    let tail_after = |after| {
-        let (start, generation) = (Some(FollowStart::After(after)), Some(ANY_GENERATION));
+    let (mut after, generation) = position_before(client, &channel, Start::Last(args.last)).await?;
+    let tail_after = |(after, generation)| {
+        let (start, generation) = (Some(FollowStart::After(after)), Some(generation));
         client
             .tail(&channel, Follow { start, generation, wait: MAX_WAIT, goes_on: true, ..Follow::default() })
     };
-    let (mut tail, mut left) = (tail_after(after), args.limit.unwrap_or(u64::MAX));
+    let (mut tail, mut left) = (tail_after((after, generation)), args.limit.unwrap_or(u64::MAX));
     while left > 0 {
         let page = match tail.next_page().await {
             Ok(Some(page)) => page,
             Ok(None) => break,
             Err(failure) if has_life_ended(client, &channel, after, &failure).await? => {
                 note!("The channel has been deleted or has expired.");
-                after = position_before(client, &channel, Start::Oldest).await?;
-                tail = tail_after(after);
+                let start = position_before(client, &channel, Start::Oldest).await?;
+                (after, tail) = (start.0, tail_after(start));
                 continue;
             }
             Err(failure) => return Err(failure.into()),
@@ -84,15 +82,18 @@ async fn watch(client: &Client, args: &Tail, connection: &Connection) -> Result<
     Ok(())
 }
 
-/// Returns the position just before the first message to print. If the channel does not exist, this waits for it and
+/// Returns the position just before the first message to print, and its generation. If the channel does not exist, this waits for it and
 /// starts at its oldest message, since all of its messages are then new.
-async fn position_before(client: &Client, channel: &Channel, mut start: Start) -> Outcome<Position> {
+async fn position_before(client: &Client, channel: &Channel, mut start: Start) -> Outcome<(Position, u64)> {
     let mut has_explained = false;
     loop {
         match client.read(channel, start, 1).await {
             Ok(page) => {
                 let first = page.messages.first().map(|message| message.position);
-                return Ok(first.map_or(page.end, |first| Position::new(first.life, first.seq - 1)));
+                return Ok((
+                    first.map_or(page.end, |it| Position::new(it.life, it.seq - 1)),
+                    page.generation,
+                ));
             }
             Err(failure) if failure.code() == Code::NoSuchChannel => {}
             Err(failure) => return Err(failure),

@@ -1,15 +1,16 @@
-//! `work`: a member of a pool that prints what it is lent. It commits a message only after it has written it out.
+//! `work`: a member of a pool that prints what it is lent. It commits a message only after its reader has had it.
 
 use std::collections::BTreeMap;
 
 use anyhow::Result;
 use runnel_client::{Channel, Client, Event, Failure, Holder, Message, Pool};
 use runnel_proto::name::DEFAULT;
-use tokio::signal::unix::{SignalKind, signal};
 
 use super::connection::Connection;
+use super::stop::Stop;
 use super::{json, messages};
-use crate::output::{self, note, printable};
+use crate::exit;
+use crate::output::{note, printable};
 
 /// The member's own. Its loans have the tags above it.
 const MEMBER: u64 = 0;
@@ -35,28 +36,30 @@ pub struct Work {
 
 pub async fn work(args: Work, connection: &Connection) -> Result<()> {
     let calls = async |client: &Client| {
-        let (mut interrupt, mut terminate) =
-            (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
+        let mut printed = 0;
         // Closing the client waits for the commits that are under way.
-        tokio::select! {
-            worked = follow(client, &args, connection) => worked,
-            _ = interrupt.recv() => Ok(()),
-            _ = terminate.recv() => Ok(()),
+        match follow(client, &args, connection, &mut printed).await {
+            Err(error) if printed > 0 => {
+                Err(exit::after_effect(error, "the printed messages may be committed"))
+            }
+            worked => worked,
         }
     };
     connection.with_client(calls).await
 }
 
-async fn follow(client: &Client, args: &Work, connection: &Connection) -> Result<()> {
+async fn follow(client: &Client, args: &Work, connection: &Connection, printed: &mut u64) -> Result<()> {
+    let mut stop = Stop::listen()?;
     // A member would wait for a cluster that is not there for ever, and a typo in its address look like quiet.
-    client.ready().await?;
+    let Some(ready) = stop.unless_stopped(client.ready()).await else { return Ok(()) };
+    ready?;
     let pool = Pool::new().in_topic(args.topic.clone()).for_group(args.group.clone());
     let worker = client.join(pool.with_prefix(args.prefix.clone())).map_err(Failure::Refused)?;
     worker.tag(MEMBER);
-    let (inbox, mut last_tag, mut printed) = (client.inbox(), MEMBER, 0);
+    let (inbox, mut last_tag) = (client.inbox(), MEMBER);
     let mut loans: BTreeMap<u64, (Channel, Holder)> = BTreeMap::new();
-    while args.limit.is_none_or(|limit| printed < limit)
-        && let Some((tag, event)) = inbox.next().await
+    while args.limit.is_none_or(|limit| *printed < limit)
+        && let Some(Some((tag, event))) = stop.unless_stopped(inbox.next()).await
     {
         match event {
             Event::Lent(loan) => {
@@ -66,12 +69,12 @@ async fn follow(client: &Client, args: &Work, connection: &Connection) -> Result
             }
             Event::Message(message) => {
                 let (channel, holder) = &loans[&tag];
-                let line = render(channel, &message, args.raw, connection);
-                // On a thread of its own, so that Ctrl-C works while the reader is stuck.
-                tokio::task::spawn_blocking(move || output::write(&line)).await??;
-                printed += 1;
+                if !stop.print(render(channel, &message, args.raw, connection), 0).await? {
+                    break;
+                }
+                *printed += 1;
                 let commit = holder.commit(message.position);
-                if args.limit == Some(printed) {
+                if args.limit == Some(*printed) {
                     commit.await?;
                 }
             }

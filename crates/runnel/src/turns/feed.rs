@@ -1,6 +1,7 @@
 //! `runnel turns subscribe` and `runnel turns consume`: the feed of finished turns, as JSON Lines.
 
 use std::ffi::OsString;
+use std::fs::File;
 use std::io::ErrorKind;
 use std::process::Stdio;
 use std::time::Duration;
@@ -9,13 +10,13 @@ use anyhow::{Context, Result};
 use runnel_client::{Client, TurnsLink};
 use serde_json::value::RawValue;
 use serde_json::{Value, json};
-use tokio::io::AsyncWriteExt;
 use tokio::signal::unix::{SignalKind, signal};
 
 use super::millis;
 use crate::calls::Connection;
 use crate::output::{self, note};
 use crate::units::parse_finite_duration;
+use crate::{exit, pipe};
 
 /// After a command has failed, its events come again this much later.
 const RETRY: Duration = Duration::from_secs(1);
@@ -87,10 +88,18 @@ async fn keep_consuming(
     lines_of: impl Fn(&str) -> Result<String>,
     command: &[OsString],
 ) -> Result<()> {
-    let mut feed = link.begin("consume", request);
+    let (mut feed, mut has_stored) = (link.begin("consume", request), false);
     loop {
-        let lines = lines_of(&feed.pull().await?)?;
-        if !lines.is_empty() && !store(lines, command).await? {
+        let batch = feed.pull().await.map_err(|failure| match has_stored {
+            true => exit::after_effect(failure.into(), "the earlier events may be committed"),
+            false => failure.into(),
+        });
+        let lines = lines_of(&batch?)?;
+        if lines.is_empty() {
+            continue;
+        } else if store(lines, command).await? {
+            has_stored = true;
+        } else {
             drop(feed);
             tokio::time::sleep(RETRY).await;
             feed = link.begin("consume", request);
@@ -100,14 +109,16 @@ async fn keep_consuming(
 
 /// Says whether the sink has taken the events.
 async fn store(lines: String, command: &[OsString]) -> Result<bool> {
+    let last_start = pipe::last_line_start(&lines);
     let Some((program, arguments)) = command.split_first() else {
-        // On a thread of its own, so that Ctrl-C works while the reader is stuck.
-        tokio::task::spawn_blocking(move || output::write(lines.as_bytes())).await??;
+        output::hand_over(lines.into(), last_start).await?;
         return Ok(true);
     };
     let mut child = (tokio::process::Command::new(program).args(arguments).stdin(Stdio::piped()).spawn())
         .with_context(|| format!("can't run {}", program.display()))?;
-    let written = child.stdin.take().context("the command has no input")?.write_all(lines.as_bytes()).await;
+    let input = File::from(child.stdin.take().context("the command has no input")?.into_owned_fd()?);
+    let written =
+        tokio::task::spawn_blocking(move || pipe::hand_over(input, lines.as_bytes(), last_start)).await?;
     let status = child.wait().await?;
     let has_read_all = match written {
         Err(error) if error.kind() == ErrorKind::BrokenPipe => false,

@@ -123,7 +123,7 @@ async fn consume_commits_what_it_printed_and_the_next_one_resumes_there() {
     assert_eq!(displaced.read_until("\n"), "3\n");
     until("it has committed", async || shell.unread("chat").await == 0).await;
     let mut newest = Running::start(&mut shell.command("consume chat --raw"));
-    displaced.end().await.failed(REFUSED, "DISPLACED");
+    displaced.end().await.failed(1, "DISPLACED");
 
     shell.run("send chat 4").await.ok();
     assert_eq!(newest.read_until("\n"), "4\n");

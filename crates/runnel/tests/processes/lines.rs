@@ -73,29 +73,29 @@ async fn whatever_stops_send_names_the_lines_that_are_stored() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn consume_commits_no_more_than_a_stuck_or_closed_pipe_has_taken() {
+async fn consume_and_work_commit_nothing_that_the_reader_of_a_pipe_has_not_come_to() {
     let cluster = Cluster::start(1);
     let client = cluster.client().await;
     let committed =
         async |name| client.inspect(name).await.unwrap().groups[0].committed.unwrap_or_default().seq;
-    for name in ["stuck", "closed"] {
+    for (name, line) in [("stuck", "consume"), ("closed", "consume -n 100"), ("lent", "work --prefix")] {
         feed(&cluster, lines(COUNT), &format!("send {name} --lines")).end().await.ok();
-        let mut consume = command(&cluster, &format!("consume {name} --raw"));
+        let mut consume = command(&cluster, &format!("{line} {name} --raw"));
         let mut child = consume.stdout(Stdio::piped()).spawn().unwrap();
         let (mut pipe, mut taken) = (child.stdout.take().unwrap(), String::new());
-        until("the pipe has something", async || rustix::io::ioctl_fionread(&pipe).unwrap() > 32 << 10).await;
         if name == "stuck" {
+            until("the pipe has something", async || rustix::io::ioctl_fionread(&pipe).unwrap() > 0).await;
             kill_process(Pid::from_child(&child), Signal::INT).unwrap();
             assert!(child.wait().unwrap().success());
             pipe.read_to_string(&mut taken).unwrap();
             assert!(taken.ends_with('\n') && lines(COUNT).starts_with(&taken));
+            assert_eq!(committed(name).await, 0);
         } else {
-            drop(pipe);
+            // As `head -1` does.
+            std::io::BufRead::read_line(&mut std::io::BufReader::new(pipe), &mut taken).unwrap();
             assert_eq!(child.wait().unwrap().code(), Some(141));
-            // A pipe holds 64 KiB.
-            taken = lines(COUNT)[..64 << 10].into();
+            assert!(committed(name).await <= 1, "{name}");
         }
-        assert!((1..=taken.lines().count() as u64).contains(&committed(name).await), "{name}");
     }
 }
 
