@@ -58,3 +58,17 @@ func TestATailEndsWithARefusalItsContextOrItsClient(t *testing.T) {
 	fails(t, ending(ctx, "quiet"), runnel.ErrRefused, "CLOSED")
 	fails(t, ending(ctx, "quiet"), runnel.ErrRefused, "CLOSED")
 }
+
+func TestATailBeginsWhenItIsCalled(t *testing.T) {
+	t.Parallel()
+	ctx, client := t.Context(), startCluster(t).client(runnel.Config{})
+	must(client.Send(ctx, "chat", []byte("old")))
+	tail := client.Tail(ctx, "chat", runnel.TailOptions{AtEnd: true})
+	must(client.Send(ctx, "chat", []byte("new")))
+	must(client.CloseChannel(ctx, "chat"))
+	text := ""
+	for message, err := range tail {
+		text += string(must(message, err).Body)
+	}
+	equal(t, text, "new")
+}

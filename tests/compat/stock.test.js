@@ -121,11 +121,22 @@ test("the retrying fetch repeats what may yet succeed, with its body", async () 
   const silent = ({ signal }) => once(signal, "abort").then(() => signal.throwIfAborted());
   const status = (status, code) => () => Response.json({ code }, { status });
   const broken = () => Promise.reject(new TypeError("fetch failed"));
-  const tries = [broken, silent, status(504), status(429), status(400, "EPOCH_BEGUN_LATE"), status(400, "X")];
+  const tries = [broken, silent, status(504), status(429), status(400, "X")];
   const bodies = [];
   const fetch = (_, init) => (bodies.push(Buffer.from(init.body).toString()), tries.shift()(init));
   const response = await retryingFetch({ fetch, tryTimeout: 200 })(NOWHERE, PRODUCED);
-  expect([await response.json(), bodies.join("")]).toEqual([{ code: "X" }, "111111"]);
+  expect([await response.json(), bodies.join("")]).toEqual([{ code: "X" }, "11111"]);
+});
+
+test("the retrying fetch repeats a request that is ahead of its epoch's first only while that is under way", async () => {
+  const numbered = (seq) => ({ ...PRODUCED, headers: { ...PRODUCED.headers, "Producer-Seq": seq } });
+  let refuseFirst;
+  const first = new Promise((resolve) => (refuseFirst = () => resolve(new Response(null, { status: 413 }))));
+  const early = vi.fn(() => Response.json({ code: "EPOCH_BEGUN_LATE" }, { status: 400 }));
+  const fetch = (_, { headers }) => (headers.get("producer-seq") === "0" ? first : early());
+  const retrying = retryingFetch({ fetch, onRetry: refuseFirst });
+  const answers = await Promise.all(["0", "1"].map((seq) => retrying(NOWHERE, numbered(seq))));
+  expect([...answers.map(({ status }) => status), early.mock.calls.length]).toEqual([413, 400, 2]);
 });
 
 test("the retrying fetch repeats no request without a producer, and none that is aborted", async () => {

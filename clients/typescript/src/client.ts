@@ -203,8 +203,6 @@ export class Client implements AsyncDisposable {
       performance.timeOrigin / 1000,
       history ? `${name || "client"}-${id.toString("hex", 0, 6)}` : "",
     );
-    // JavaScript has no name for a chain of awaits, so a look at one refusal says nothing of another.
-    this.#engine.commands.nameTask(0);
     this.#engine.exchange();
     this.admin = new Admin(this.#engine);
   }

@@ -31,19 +31,19 @@ export function retryingFetch(options: RetryOptions = {}): typeof fetch {
   if (!Number.isInteger(tryTimeout) || tryTimeout < 1 || tryTimeout >= 2 ** 31) {
     throw new RangeError("tryTimeout must be a whole number of milliseconds, from 1 to 2^31 - 1");
   }
-  return async (input, init) => {
-    const headers = new Headers(init?.headers ?? (input instanceof Request ? input.headers : undefined));
-    if (!headers.has("producer-id")) return ask(input, init);
-    // A malformed request throws here, and is not taken for a broken connection. A body that is a stream is read once.
-    const request = new Request(input, init);
+  /** The first requests of epochs that are under way. */
+  const firsts = new Map<Request, string>();
+
+  async function repeat(request: Request, init: RequestInit | undefined, epoch: string): Promise<Response> {
     const again = { ...init, method: request.method, headers: request.headers };
     const body = request.body && (await request.arrayBuffer());
     for (let pause = FIRST_PAUSE_MS; ; pause = Math.min(2 * pause, LONGEST_PAUSE_MS)) {
       const signal = AbortSignal.any([request.signal, AbortSignal.timeout(tryTimeout)]);
+      const mayBeEarly = [...firsts.values()].includes(epoch);
       let cause: unknown;
       try {
         const response = await ask(request.url, { ...again, body, signal });
-        if (!(await isTransient(response))) return response;
+        if (!(await isTransient(response, mayBeEarly))) return response;
         await response.body?.cancel();
         cause = response;
       } catch (error) {
@@ -53,11 +53,26 @@ export function retryingFetch(options: RetryOptions = {}): typeof fetch {
       onRetry?.(cause);
       await new Promise((resolve) => setTimeout(resolve, pause * (0.5 + Math.random() / 2)));
     }
+  }
+
+  return async (input, init) => {
+    const headers = new Headers(init?.headers ?? (input instanceof Request ? input.headers : undefined));
+    if (!headers.has("producer-id")) return ask(input, init);
+    // A malformed request throws here, and is not taken for a broken connection. A body that is a stream is read once.
+    const request = new Request(input, init);
+    const epoch = JSON.stringify([request.url, headers.get("producer-id"), headers.get("producer-epoch")]);
+    if (headers.get("producer-seq") === "0") firsts.set(request, epoch);
+    try {
+      return await repeat(request, init, epoch);
+    } finally {
+      firsts.delete(request);
+    }
   };
 }
 
-async function isTransient(response: Response): Promise<boolean> {
-  // The first request of a new epoch may itself be waiting for another try.
-  if (response.status === 400) return (await response.clone().text()).includes("EPOCH_BEGUN_LATE");
+/** With `mayBeEarly`, the first request of its epoch had not ended when this try began. */
+async function isTransient(response: Response, mayBeEarly: boolean): Promise<boolean> {
+  if (response.status === 400)
+    return mayBeEarly && (await response.clone().text()).includes("EPOCH_BEGUN_LATE");
   return TRANSIENT.includes(response.status);
 }

@@ -10,7 +10,7 @@ import type { Events } from "./core/records.js";
 import type { Dialer } from "./dialer.js";
 import { Driver, clock } from "./driver.js";
 import { ConditionFailed, HoldLost, Refused, type RunnelError, Unknown, ignore } from "./errors.js";
-import { Failures, SendPromise, WriterPromise } from "./failures.js";
+import { Failures, SendPromise, WriterPromise, currentStretch, markHandled } from "./failures.js";
 import type { History } from "./history.js";
 import * as limits from "./limits.js";
 import { type Location, Message, Position, type Stats, channelFrom, pageGenerations } from "./values.js";
@@ -105,6 +105,8 @@ export class Engine extends Driver implements Events {
   lastMember = 0;
   readonly #calls = new Map<number, Pending>();
   readonly #failures = new Failures(this);
+  /** That of the latest send. */
+  #stretch = 0;
   #endClosing = ignore;
   readonly #closed = new Promise<void>((resolve) => (this.#endClosing = resolve));
   /** The answers to the latest `Locate` and `Count`. */
@@ -137,6 +139,7 @@ export class Engine extends Driver implements Events {
       reject = onFailure;
     });
     this.#calls.set(id, { promise, resolve, reject, convert, signal, unwatch });
+    if (Kind === SendPromise) this.#nameSender(id);
     write(id, clock(), seconds);
     // A send that is still in the batch would keep a channel blocked after all its other promises had been collected.
     if (promise instanceof SendPromise && this.#failures.awaitsCollection) this.exchange();
@@ -158,6 +161,7 @@ export class Engine extends Driver implements Events {
   /** The promise of a send or an append that is refused on the spot, which blocks its channel. */
   refuseSend({ topic, channel }: limits.Subject, error: unknown): Promise<never> {
     const [id, promise] = [++this.lastCall, new SendPromise<never>((_, reject) => reject(error))];
+    this.#nameSender(id);
     this.commands.refuse(id, topic, channel, encodeRefusal(error));
     this.#failures.watch(id, promise, error);
     this.flushSoon();
@@ -404,6 +408,12 @@ export class Engine extends Driver implements Events {
     tailing.wake();
   }
 
+  #nameSender(send: number): void {
+    const stretch = currentStretch();
+    if (stretch !== this.#stretch) this.commands.nameTask(send, /* isStretch */ true);
+    this.#stretch = stretch;
+  }
+
   #cancel(call: number): void {
     this.commands.cancel(call);
     this.flushSoon();
@@ -431,12 +441,6 @@ export class Engine extends Driver implements Events {
     markHandled(promise);
     reject(error);
   }
-}
-
-/** A call need not be awaited at once, or at all, so its failure must not end the process. */
-function markHandled(promise: Promise<unknown>): void {
-  // A subclass would take its own `then` for the application's.
-  void Promise.prototype.then.call(promise, undefined, ignore);
 }
 
 function headersFrom(encoded: Uint8Array): wire.Header[] {

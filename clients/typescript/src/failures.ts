@@ -6,10 +6,27 @@
  */
 
 import type { Driver } from "./driver.js";
-import { Refused } from "./errors.js";
+import { Refused, ignore } from "./errors.js";
 import { collectGarbageIfAffordable } from "./garbage.js";
 
 const SWEEP_MS = 250;
+
+let stretches = 0;
+let isInStretch = false;
+const endStretch = () => void (isInStretch = false);
+
+/**
+ * Names the stretch of code that is making a send. JavaScript has no names for tasks, so only the sends of one stretch are taken
+ * for one task's. A stretch ends when a send is awaited, and with the microtasks that were due when it began.
+ */
+export function currentStretch(): number {
+  if (!isInStretch) {
+    isInStretch = true;
+    stretches++;
+    queueMicrotask(endStretch);
+  }
+  return stretches;
+}
 
 /** The promise of a send. It notes when the application is given its failure. */
 export class SendPromise<T> extends Promise<T> {
@@ -33,6 +50,17 @@ export class SendPromise<T> extends Promise<T> {
       throw reason;
     });
   }
+}
+
+// `await` and `then` read this at once, whereas `await` calls `then` only after other tasks have had a turn.
+Object.defineProperty(SendPromise.prototype, "constructor", { get: () => (endStretch(), SendPromise) });
+
+/** A call need not be awaited at once, or at all, so its failure must not end the process. */
+export function markHandled(promise: Promise<unknown>): void {
+  const wasInStretch = isInStretch;
+  // A subclass would take its own `then` for the application's.
+  void Promise.prototype.then.call(promise, undefined, ignore);
+  isInStretch = wasInStretch;
 }
 
 export class Failures {

@@ -48,7 +48,11 @@ async function* failing(error: unknown): AsyncGenerator<never, void> {
   throw error;
 }
 
-async function* messages(engine: Engine, opened: Opened, signal?: AbortSignal): AsyncGenerator<Message, void> {
+async function* messages(
+  engine: Engine,
+  opened: Opened,
+  signal?: AbortSignal,
+): AsyncGenerator<Message, void> {
   const { id, tailing } = opened;
   const unwatch = signal && onAbort(signal, () => tailing.wake());
   try {

@@ -51,7 +51,8 @@ test("a refusal ends the later sends of its channel and no others", async () => 
   s.one.send(refused(a, "LIMIT_REACHED"), sent(x, 1));
   await other;
   // The application has not looked at the refusal yet.
-  later.push(s.client.send("chat", "d"));
+  await rejects(s.client.send("chat", "d"), BEHIND);
+  await rejects(s.client.send("chat", "d"), BEHIND);
   await rejects(first, { code: "LIMIT_REACHED" });
   const again = s.client.send("chat", "a");
   s.one.send(sent(await s.one.call("send"), 1));
@@ -59,11 +60,32 @@ test("a refusal ends the later sends of its channel and no others", async () => 
   for (const send of later) await rejects(send, BEHIND);
 });
 
+test("one task's look at its refusal leaves the channel blocked for another's sends", async () => {
+  using s = await stage();
+  const retitle = async () => await s.client.append("chat", "title");
+  const [title, token] = [retitle(), s.client.send("chat", "token")];
+  await s.one.open();
+  s.one.send(refused(await s.one.call("append"), "LIMIT_REACHED"));
+  await rejects(title, { code: "LIMIT_REACHED" });
+  await rejects(s.client.send("chat", "next token", { timeout: 1_000 }), BEHIND);
+  await rejects(token, BEHIND);
+});
+
+test("a tail and a replay take their places when they are called", async () => {
+  using s = await stage();
+  const readers = [s.client.tail("chat", { after: "end" }), s.client.replay("chat")];
+  await s.one.open();
+  await s.one.call("follow");
+  await s.one.call("read");
+  for (const reader of readers) await reader.return();
+});
+
 test("a refusal by the library blocks the channel until it is seen", async () => {
   using s = await stage({ maxQueuedCalls: 1 });
   const large = s.client.send("chat", TOO_LARGE);
   await sleep(1);
   await rejects(s.client.send("chat", "b"), BEHIND);
+  await rejects(large, { code: "MESSAGE_TOO_LARGE" });
 
   const [first, full] = [s.client.send("chat", "a"), s.client.send("chat", "b")];
   await s.one.open();
@@ -72,7 +94,6 @@ test("a refusal by the library blocks the channel until it is seen", async () =>
   const third = s.client.send("chat", "c");
   await rejects(full, OVERLOADED);
   await rejects(third, BEHIND);
-  await rejects(large, { code: "MESSAGE_TOO_LARGE" });
 });
 
 test("an unseen later refusal keeps the channel blocked after the first is collected", async () => {

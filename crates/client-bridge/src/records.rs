@@ -129,9 +129,10 @@ records! {
         CloseTail { tail: u64 },
         /// Has a writer's messages wait up to so many seconds to leave together, but for the first.
         SetFlushInterval { writer: u64, interval: f64 },
-        /// Names the task or thread that makes the sends and appends from now on. With 0, each may be another task's.
+        /// Names the task or thread that makes the sends and appends from now on. With `is_stretch`, it names only one
+        /// stretch of some task, by the number of its first call.
         /// A host whose callers wait for each of their sends needs none of these.
-        NameTask { task: u64 },
+        NameTask { task: u64, is_stretch: bool },
     }
 }
 

@@ -29,6 +29,8 @@ pub(crate) struct Call {
     pub is_leased: bool,
     /// Whether it is a send or an append that has a place in its channel's pipeline.
     pub is_pipelined: bool,
+    /// For an independent append: the call that must be stored directly before it.
+    pub chained_to: Option<CallId>,
     /// The writer that made this send, and gets its ending.
     pub writer: Option<WriterId>,
     /// Whether it is the follow of the tail that has its caller's id, which gets its answers.
@@ -51,6 +53,7 @@ impl Call {
             is_sent: false,
             is_leased: false,
             is_pipelined: false,
+            chained_to: None,
             writer: None,
             is_for_tail: false,
             is_placed: false,

@@ -58,5 +58,6 @@ pub use machine::{Location, Machine, Stats, TailEvent, Until};
 pub use message::{ANY_GENERATION, Held, HoldEvent, Message, Page, Start};
 pub use operation::{HoldOperation, LeaseOperation, Operation, Suspension, has_bare_position};
 pub use outcome::{Failure, Outcome, Reply};
+pub use pipelines::Sender;
 pub use pool::{Lent, Pool};
 pub use time::Instant;

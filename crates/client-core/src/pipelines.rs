@@ -62,9 +62,11 @@ pub(crate) type ChannelMap<T> = HashMap<ChannelKey, T, foldhash::fast::RandomSta
 
 /// Who has made a send. To see one of a sender's refusals is to know that its later sends were refused too.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) enum Sender {
-    /// Any task may have made it, and so any new send may follow it. The number is its writer's id, or else its own.
+pub enum Sender {
+    /// A writer, or one stretch of a task that has no name. Any new send may be from the same task, so its refusals block
+    /// all. The number is the writer's id, or that of the stretch's first send.
     Anyone(u64),
+    /// A task or a thread.
     Task(u64),
 }
 

@@ -32,6 +32,8 @@ pub(crate) struct Search {
     pub doubt: bool,
     /// Refusals since the last news of a leader.
     pub refusals: u32,
+    /// How many `Open`s have been given up since the shard was last open.
+    pub timeouts: u32,
     /// Which of the shard's nodes is next, when they are tried in turn.
     pub turn: usize,
     /// When the pause after a refusal ends, or the wait for an `Opened`.
@@ -263,6 +265,12 @@ impl Session {
     pub fn numbers_where(&self, wanted: impl Fn(&Call) -> bool) -> Vec<CallNumber> {
         let calls = self.calls.values().chain(self.follows.values());
         calls.filter(|call| wanted(call)).map(|call| CallNumber(call.wire.number)).collect()
+    }
+
+    /// Whether a reattach has yet to leave, and must wait for messages that take any time to upload.
+    pub fn has_reattach_behind_messages(&mut self) -> bool {
+        let mut behind = self.calls.starting_at(self.unsent).skip_while(|call| call.bytes() == 0);
+        behind.any(|call| matches!(call.wire.kind, Some(wire::call::Kind::Reattach(_))))
     }
 
     /// Whether sending had to stop for want of answers, and should be tried again.

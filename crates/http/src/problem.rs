@@ -1,5 +1,5 @@
 //! Why a request was not done, as the JSON that every route answers with then. 504 means that the outcome is
-//! unknown. Every other status means that the request had no effect and never will.
+//! unknown. Every other status of a problem means that the request had no effect and never will.
 
 use axum::Json;
 use axum::http::{HeaderValue, StatusCode, header};

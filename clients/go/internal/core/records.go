@@ -356,9 +356,10 @@ func (c *Commands) SetFlushInterval(writer uint64, interval float64) {
 	c.putF64(interval)
 }
 
-func (c *Commands) NameTask(task uint64) {
+func (c *Commands) NameTask(task uint64, isStretch bool) {
 	c.begin(47)
 	c.putU64(task)
+	c.putBool(isStretch)
 }
 
 // Events handles a batch. Bytes are views of the core's memory, and last until the method returns.

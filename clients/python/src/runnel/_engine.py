@@ -321,7 +321,7 @@ class Engine(TurnEvents, Driver):
         if task == self._named_task:
             return b""
         self._named_task = task
-        return records.name_task(task)
+        return records.name_task(task, False)
 
     def _succeed(self, call: int, result: object) -> None:
         future, _ = self._calls.pop(call)

@@ -50,7 +50,7 @@ _pack_open_tail = Struct("<BQdI").pack
 _pack_continue_tail = Struct("<BQ").pack
 _pack_close_tail = Struct("<BQ").pack
 _pack_set_flush_interval = Struct("<BQd").pack
-_pack_name_task = Struct("<BQ").pack
+_pack_name_task = Struct("<BQ?").pack
 _unpack_from_sent = Struct("<BQQQ").unpack_from
 _unpack_from_done = Struct("<BQ").unpack_from
 _unpack_from_message = Struct("<BIQQQQII").unpack_from
@@ -288,8 +288,8 @@ def set_flush_interval(writer: int, interval: float) -> bytes:
     return _pack_set_flush_interval(46, writer, interval)
 
 
-def name_task(task: int) -> bytes:
-    return _pack_name_task(47, task)
+def name_task(task: int, is_stretch: bool) -> bytes:
+    return _pack_name_task(47, task, is_stretch)
 
 
 class Events(Protocol):

@@ -271,9 +271,10 @@ export class Commands extends Writer {
     this.putU64(1, writer);
     this.putF64(9, interval);
   }
-  nameTask(task: number): void {
-    this.begin(47, 9);
+  nameTask(task: number, isStretch: boolean): void {
+    this.begin(47, 10);
     this.putU64(1, task);
+    this.putBool(9, isStretch);
   }
 }
 

@@ -14,7 +14,7 @@ use foldhash::{HashMap, HashSet};
 use prost::Message as _;
 use runnel_client_core::{
     Access, CallId, Channel, Config, ConnectionId, Ending, HoldEvent, HoldId, Instant, Machine, MemberId,
-    Output, Pool, Secret, TailId,
+    Output, Pool, Secret, Sender, TailId,
 };
 use runnel_proto::wire::{self, call::Kind};
 use runnel_proto::{Error, Position};
@@ -229,7 +229,9 @@ impl Client {
             Command::Refuse { call, topic, channel, error } => {
                 self.machine.block(&channel_of(topic, channel), CallId(call), &Error::decode(error)?);
             }
-            Command::NameTask { task } => self.machine.name_task(Some(task).filter(|&task| task != 0)),
+            Command::NameTask { task, is_stretch } => {
+                self.machine.name_sender(if is_stretch { Sender::Anyone(task) } else { Sender::Task(task) })
+            }
             Command::Seen { call } => self.machine.handle_reported(CallId(call)),
             Command::Dropped { call } => self.machine.handle_discarded(CallId(call)),
             Command::Cancel { call } => _ = self.cancelled.insert(CallId(call)),

@@ -17,7 +17,7 @@ use crate::call::{self, Call, Caller};
 use crate::connection::{Haste, LINGER, SWEEP};
 use crate::operation::Operation;
 use crate::outcome::{Failure, Reply};
-use crate::pipelines::ChannelKey;
+use crate::pipelines::{ChannelKey, Sender};
 use crate::session::State;
 use crate::time::Instant;
 
@@ -31,7 +31,15 @@ impl Machine {
     /// Makes a call, which takes its place in the order now. It ends by `deadline` with an
     /// [`Output::Ended`], as does one that is refused on the spot.
     pub fn call(&mut self, now: Instant, deadline: Instant, operation: Operation) -> CallId {
-        self.make_call(now, deadline, operation, None)
+        self.make_call(now, deadline, operation, None, None)
+    }
+
+    /// Makes a send or an append that is stored only if the call made just before it is, which must be one to the same channel.
+    ///
+    /// That holds even with [`independent_sends`](crate::Config::independent_sends). But the shard may then have forgotten
+    /// the earlier one's outcome, and refuse this with `EARLIER_SEND_REFUSED` although that was stored.
+    pub fn call_behind(&mut self, now: Instant, deadline: Instant, operation: Operation) -> CallId {
+        self.make_call(now, deadline, operation, None, Some(CallId(self.last_call)))
     }
 
     pub(super) fn make_call(
@@ -40,6 +48,7 @@ impl Machine {
         deadline: Instant,
         operation: Operation,
         writing: Option<Writing>,
+        chained_to: Option<CallId>,
     ) -> CallId {
         let caller = self.new_caller(deadline);
         let is_attach = matches!(operation, Operation::Attach(_));
@@ -48,7 +57,7 @@ impl Machine {
             (operation.destination().filter(|_| writing.is_some() || !self.config.independent_sends))
                 .map(|channel| ChannelKey::new(&channel.topic, &channel.name));
         let is_pipelined = pipeline.is_some();
-        let sender = self.sender(caller.id, writing.map(|writing| writing.writer));
+        let sender = writing.map_or(self.sender, |writing| Sender::Anyone(writing.writer.0));
         let call = operation.into_call(self.config.window).map(|wire| {
             let waits_until = match wire.kind {
                 Some(Kind::Follow(follow)) => {
@@ -59,6 +68,7 @@ impl Machine {
             let mut call = Call::new(wire, Some(caller));
             (call.is_leased, call.is_pipelined, call.waits_until) = (is_leased, is_pipelined, waits_until);
             call.writer = writing.map(|writing| writing.writer);
+            call.chained_to = chained_to.filter(|_| !is_pipelined);
             call.is_placed = call.asks_for_present() && !self.config.independent_sends;
             call
         });
@@ -161,6 +171,10 @@ impl Machine {
         {
             self.hasten_commits(now, hold);
         }
+        if call.chained_to.is_some() && call.chained_to != self.last_numbered {
+            return self.give_up(&call, Code::EarlierSendRefused.into());
+        }
+        self.last_numbered = call.caller.map(|caller| caller.id);
         let can_linger = match call.caller {
             Some(caller) => {
                 matches!(call.wire.kind, Some(Kind::Commit(_))) && caller.deadline > now + 2 * LINGER
@@ -188,6 +202,8 @@ impl Machine {
         let session = self.sessions.get_or_begin(shard);
         if call.is_pipelined {
             call.wire.previous = self.pipelines.assign_number(&call, shard, session.next_number());
+        } else if call.chained_to.is_some() {
+            call.wire.previous = session.next_number().0 - 1;
         }
         let call = session.push(call);
         if let Some(tail) = call.tail().and_then(|id| self.tails.get_mut(&id)) {

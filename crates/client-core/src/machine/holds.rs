@@ -257,7 +257,13 @@ impl Machine {
             let Some(id) = self.session(shard).next_deferred() else { break };
             self.restart(now, id);
         }
-        let report = wire::Deferred { shard: shard.0, holds: self.session(shard).deferred.len() as u32 };
+        // The report passes the calls that wait, and with 0 the leader would soon take the holder for absent.
+        let session = self.session(shard);
+        let holds = match session.deferred.len() as u32 {
+            0 => session.has_reattach_behind_messages().into(),
+            deferred => deferred,
+        };
+        let report = wire::Deferred { shard: shard.0, holds };
         if let Some(connection) = self.connections.get_mut(from).filter(|_| invite.wants_report) {
             connection.send(request::Kind::Deferred(report), &mut self.agenda);
         }

@@ -74,8 +74,7 @@ impl Machine {
 
     /// Blocks a channel as if the machine had refused a send with this id, which the driver has refused itself.
     pub fn block(&mut self, channel: &Channel, send: CallId, cause: &Error) {
-        let sender = self.sender(send, None);
-        self.pipelines.block(&ChannelKey::new(&channel.topic, &channel.name), send, sender, cause);
+        self.pipelines.block(&ChannelKey::new(&channel.topic, &channel.name), send, self.sender, cause);
     }
 
     /// Ends calls as their deadlines would, or with `spares_sent` only those that have not been sent. This takes time

@@ -44,7 +44,7 @@ use super::connection::{Haste, SWEEP, Sweeps};
 use super::connections::Connections;
 use super::hold::Hold;
 use super::member::{Member, Terms};
-use super::pipelines::Pipelines;
+use super::pipelines::{Pipelines, Sender};
 use super::salt::Salt;
 use super::session::{Session, State};
 use crate::sessions::Sessions;
@@ -126,6 +126,8 @@ pub struct Machine {
     /// How many sweeps in a row have found a shard that is needed and not open.
     stuck_sweeps: u32,
     sweeps: Sweeps,
+    /// When the client began, or last went on after it had been kept from running.
+    running_since: Instant,
     cluster: Option<Arc<Cluster>>,
     /// A node has been asked for a newer one since the last sweep.
     has_asked: bool,
@@ -135,8 +137,8 @@ pub struct Machine {
     unrouted: BTreeMap<CallId, Box<Call>>,
     order: order::Order,
     pipelines: Pipelines,
-    /// Who makes the next sends, if the driver can tell.
-    task: Option<u64>,
+    /// Who makes the next sends, apart from writers'.
+    sender: Sender,
     pressure: Pressure<ConnectionId, CallId>,
     room_waiters: BTreeMap<CallId, RoomWaiter>,
     has_room_timer: bool,
@@ -145,6 +147,8 @@ pub struct Machine {
     tails: foldhash::HashMap<TailId, Tail>,
     commits: Commits,
     last_call: u64,
+    /// The latest call to get a number, unless that was the machine's own.
+    last_numbered: Option<CallId>,
     queued: Queued,
     /// The sessions' count of retries, which is kept when closing drops them.
     retries_before_closing: u64,
@@ -179,6 +183,7 @@ impl Machine {
             foreign_addresses: BTreeSet::new(),
             stuck_sweeps: 0,
             sweeps: Sweeps::new(now, Duration::ZERO),
+            running_since: now,
             cluster: None,
             has_asked: false,
             leaders: BTreeMap::new(),
@@ -186,7 +191,7 @@ impl Machine {
             unrouted: BTreeMap::new(),
             order: order::Order::default(),
             pipelines: Pipelines::default(),
-            task: Some(0),
+            sender: Sender::Task(0),
             pressure: Pressure::default(),
             room_waiters: BTreeMap::new(),
             has_room_timer: false,
@@ -194,6 +199,7 @@ impl Machine {
             tails: foldhash::HashMap::default(),
             commits: Commits::default(),
             last_call: 0,
+            last_numbered: None,
             queued: Queued::default(),
             retries_before_closing: 0,
             holds: Slab::new(),
@@ -233,6 +239,7 @@ impl Machine {
     pub fn handle_timeout(&mut self, now: Instant) {
         let lateness = self.poll_timeout().map_or(Duration::ZERO, |due| now.saturating_duration_since(due));
         if lateness > SWEEP {
+            self.running_since = now;
             self.excuse_pause(lateness);
         }
         while let Some(timer) = self.agenda.next_due(now) {

@@ -21,8 +21,10 @@ use crate::time::Instant;
 /// The pause after a node refuses to open a shard. It doubles with each refusal, up to the longest.
 const FIRST_PAUSE: Duration = Duration::from_millis(10);
 const LONGEST_PAUSE: Duration = Duration::from_millis(250);
-/// A node that answers pings but not an `Open` is given up after this long.
+/// A node that answers pings but not an `Open` is given up after this long. That doubles each time, up to the longest, since the
+/// answer may only be queued behind others on a narrow link. News of a leader ends the wait at once.
 const OPEN_PATIENCE: Duration = Duration::from_secs(3);
+const LONGEST_OPEN_PATIENCE: Duration = Duration::from_secs(48);
 
 pub(super) const REMOVED: &str = "it has been removed from the cluster";
 
@@ -153,6 +155,7 @@ impl Machine {
     pub(super) fn seek_again(&mut self, now: Instant, shard: ShardId) {
         let session = self.session(shard);
         session.search.doubt |= session.is_opening();
+        session.search.timeouts = session.search.timeouts.saturating_add(session.is_opening().into());
         self.seek(now, shard);
     }
 
@@ -179,7 +182,9 @@ impl Machine {
             let open = self.session(shard).start_opening(shard, id);
             let connection = self.connections.get_mut(id).expect("it has just been named");
             connection.send(request::Kind::Open(open), &mut self.agenda);
-            self.set_seek_timer(shard, Some(now + OPEN_PATIENCE));
+            let patience =
+                OPEN_PATIENCE.saturating_mul(2u32.saturating_pow(self.session(shard).search.timeouts));
+            self.set_seek_timer(shard, Some(now + patience.min(LONGEST_OPEN_PATIENCE)));
         }
     }
 
@@ -212,7 +217,7 @@ impl Machine {
         }
         self.set_seek_timer(shard, None);
         let session = self.session(shard);
-        (session.search.doubt, session.search.refusals) = (false, 0);
+        (session.search.doubt, session.search.refusals, session.search.timeouts) = (false, 0, 0);
         let forgotten = session.open(now, id, &opened);
         let holds = session.holds.all();
         if forgotten {

@@ -9,7 +9,7 @@ use runnel_proto::wire::{answer, call::Kind};
 use runnel_proto::{Code, Error, ShardId};
 
 use super::{Machine, Phase};
-use crate::agenda::{CallId, ConnectionId, Ending, Timer, WriterId};
+use crate::agenda::{CallId, ConnectionId, Ending, Timer};
 use crate::call::Call;
 use crate::connection::Haste;
 use crate::outcome::{Failure, Reply};
@@ -21,22 +21,13 @@ use crate::time::Instant;
 const ANSWER_MARGIN: Duration = Duration::from_millis(500);
 
 impl Machine {
-    /// Says which task or thread makes the sends that follow. Without a name, each send may be another task's.
-    /// A driver that never calls this has one task.
-    pub fn name_task(&mut self, task: Option<u64>) {
-        self.task = task;
-    }
-
-    pub(super) fn sender(&self, send: CallId, writer: Option<WriterId>) -> Sender {
-        match (writer, self.task) {
-            (Some(writer), _) => Sender::Anyone(writer.0),
-            (None, Some(task)) => Sender::Task(task),
-            (None, None) => Sender::Anyone(send.0),
-        }
+    /// Says who makes the sends that follow. A driver that never calls this has one task.
+    pub fn name_sender(&mut self, sender: Sender) {
+        self.sender = sender;
     }
 
     /// The application has been given a call's ending. After a send is refused, the machine refuses all new sends to that
-    /// channel until it hears this of a send that was refused with it, and a [task's](Self::name_task) until that is one of its own.
+    /// channel until it hears this of a send that was refused with it, and a [sender's](Self::name_sender) until that is one of its own.
     pub fn handle_reported(&mut self, call: CallId) {
         self.pipelines.forget_refusal(call, true);
     }

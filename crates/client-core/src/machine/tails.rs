@@ -13,6 +13,7 @@
 //! A replay is a tail that ends at the channel's end. Its first call is a read. The others are plain follows that go on, which
 //! need no round of the log as a read does. Its driver makes the next call as it takes a page, and so asks one page ahead.
 //! The application may be too busy for that call to be sent or heard in time, so it is made again when its page is wanted.
+//! Only an application that was away, or kept the client from running, gets more time in that call.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -27,7 +28,7 @@ use super::Machine;
 use crate::agenda::{CallId, CallNumber, Ending, Output, TailId};
 use crate::call::{Call, Caller};
 use crate::channel::Channel;
-use crate::connection::{Haste, LINGER};
+use crate::connection::{Haste, LINGER, SWEEP};
 use crate::message::{Message, Page, Start};
 use crate::operation::Operation;
 use crate::outcome::{Failure, Reply};
@@ -80,6 +81,12 @@ pub(super) struct Tail {
     state: State,
     /// When its call was last answered, unless that was its last answer.
     pushed_at: Option<Instant>,
+    /// When the cluster had to speak next, by its last call's start or its latest answer. The timeout counts from then.
+    due_at: Instant,
+    /// The deadline of its last call.
+    deadline: Instant,
+    /// Whether that has passed without ending the tail.
+    is_overdue: bool,
     pages: VecDeque<Box<Followed>>,
     /// The cost of the last of the pages.
     newest_cost: u32,
@@ -143,14 +150,14 @@ impl Machine {
     /// Begins a tail, whose id is from the series of calls.
     ///
     /// Its first call is `first`, which takes its place among the client's calls now. The later ones go on from there, and wait for as long, or for 30 s if it does not wait.
-    /// The tail fails if the cluster says nothing for such a wait and the `timeout`, or at most twice the `timeout`.
+    /// The tail fails if the cluster says nothing for such a wait and the `timeout`.
     /// A `window` of 0 means 1 MiB.
     pub fn open_tail(&mut self, now: Instant, timeout: Duration, channel: Channel, first: Follow) -> TailId {
         let window = if first.window == 0 { PAGE_BYTES as u32 } else { first.window };
         self.open(now, timeout, channel, Course::UntilClosed, Follow { window, ..first })
     }
 
-    /// Begins a tail that reads from `start` until it has reached the channel's end. Each page may take the `timeout` twice, and
+    /// Begins a tail that reads from `start` until it has reached the channel's end. Each page may take the `timeout`, and
     /// the first has at most `limit` messages. The pages have no form.
     pub fn open_replay(
         &mut self,
@@ -181,6 +188,9 @@ impl Machine {
             timeout,
             state: State::Idle,
             pushed_at: None,
+            due_at: now,
+            deadline: now,
+            is_overdue: false,
             pages: VecDeque::new(),
             newest_cost: 0,
         };
@@ -203,14 +213,14 @@ impl Machine {
 
     /// Makes a tail's next call, if its last has ended and all its pages have been taken. Says whether it did.
     pub fn continue_tail(&mut self, now: Instant, id: TailId) -> bool {
-        let keeps_order = !self.config.independent_sends;
+        let (keeps_order, running_since) = (!self.config.independent_sends, self.running_since);
         let tail = self.tail(id);
         if !matches!(tail.state, State::Idle) || !tail.pages.is_empty() {
             return false;
         }
         tail.state = State::Asking(None);
         let is_first = std::mem::take(&mut tail.is_new);
-        match tail_call(now, id, tail).and_then(|call| self.admit(call)) {
+        match tail_call(now, running_since, id, tail).and_then(|call| self.admit(call)) {
             Ok(mut call) if is_first => {
                 call.is_placed = keeps_order && call.asks_for_present();
                 self.route_in_order(now, call)
@@ -258,6 +268,7 @@ impl Machine {
         }
         tail.pushed_at = Some(now);
         tail.add(page);
+        tail.due_at = now + Duration::from_millis(tail.next.wait.into());
     }
 
     pub(super) fn end_tail_call(&mut self, id: TailId, ending: Ending) {
@@ -283,7 +294,7 @@ impl Machine {
                 if (tail.pushed_at.is_some() || tail.is_ahead)
                     && matches!(failure.code(), Code::Unavailable | Code::Deadline) =>
             {
-                tail.is_ahead = false;
+                (tail.is_ahead, tail.is_overdue) = (false, true);
                 State::Idle
             }
             Ending::Done(Err(failure)) => State::Failed(failure),
@@ -314,7 +325,7 @@ fn as_followed(Page { messages, end, generation }: Page) -> Box<Followed> {
     Box::new(Followed { messages, after: Some(after), end: Some(end), generation, ..Followed::default() })
 }
 
-fn tail_call(now: Instant, id: TailId, tail: &mut Tail) -> Result<Box<Call>, Error> {
+fn tail_call(now: Instant, running_since: Instant, id: TailId, tail: &mut Tail) -> Result<Box<Call>, Error> {
     // After a call that ran out of time, the wait counts from its latest answer.
     let waited = tail.pushed_at.take().map_or(Duration::ZERO, |at| now.saturating_duration_since(at));
     let wait = Duration::from_millis(tail.next.wait.into()).saturating_sub(waited);
@@ -328,7 +339,11 @@ fn tail_call(now: Instant, id: TailId, tail: &mut Tail) -> Result<Box<Call>, Err
         follow.window = tail.next.window;
     }
     let waits_until = now + wait;
-    let mut call = Call::new(wire, Some(Caller { id: CallId(id.0), deadline: waits_until + tail.timeout }));
+    // An application that asks as soon as a call has run out of time was waiting for it, and gets no second timeout.
+    let was_waiting = std::mem::take(&mut tail.is_overdue) && now < tail.deadline + SWEEP;
+    tail.due_at = if was_waiting { tail.due_at.max(running_since) } else { waits_until };
+    tail.deadline = now.max(tail.due_at + tail.timeout);
+    let mut call = Call::new(wire, Some(Caller { id: CallId(id.0), deadline: tail.deadline }));
     (call.is_for_tail, call.waits_until) = (true, Some(waits_until));
     Ok(call)
 }

@@ -18,7 +18,7 @@ use crate::channel::Channel;
 use crate::connection::{Haste, LINGER};
 use crate::operation::Operation;
 use crate::outcome::{Failure, Reply};
-use crate::pipelines::{ChannelKey, Place};
+use crate::pipelines::{ChannelKey, Place, Sender};
 use crate::time::Instant;
 
 /// A writer with this many unanswered sends, or this many bytes in them, has no room.
@@ -173,7 +173,7 @@ impl Machine {
         writer.unanswered_bytes += bytes;
         let writing = Writing { writer: id, bytes, is_paced: writer.room_waits.is_empty() };
         let send = Operation::Send(writer.channel.clone(), body, headers);
-        self.make_call(now, deadline, send, Some(writing));
+        self.make_call(now, deadline, send, Some(writing), None);
         self.settle_writers();
     }
 
@@ -208,7 +208,7 @@ impl Machine {
         if writer.failure.is_none() {
             let key = ChannelKey::new(&writer.channel.topic, &writer.channel.name);
             writer.note_failure(send, Failure::Refused(error.clone()));
-            self.pipelines.block(&key, send, self.sender(send, Some(id)), &error);
+            self.pipelines.block(&key, send, Sender::Anyone(id.0), &error);
         }
     }
 

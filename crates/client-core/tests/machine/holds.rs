@@ -308,3 +308,19 @@ fn a_deferred_hold_that_has_been_let_go_of_is_not_reattached() {
     );
     assert_eq!(stage.requests(), ["node 2: open", "node 2: 0 deferred", "node 2: #2 detach 5 from chat"]);
 }
+
+#[test]
+fn a_hold_whose_reattach_waits_behind_an_upload_is_reported_as_deferred() {
+    let (mut stage, _) = Stage::holding(config());
+    stage.invites = true;
+    stage.elect(2, 2);
+    stage.requests();
+    let invite =
+        || event::Kind::Invite(wire::Invite { shard: 1, tokens: vec![], others: 1, wants_report: true });
+    // It has not been written when the invitation comes.
+    stage.machine.call(stage.now, stage.deadline(), Operation::Send("chat".into(), "a".into(), Vec::new()));
+    stage.tell(2, invite());
+    assert_eq!(stage.requests()[0], "node 2: 1 deferred");
+    stage.tell(2, invite());
+    assert_eq!(stage.requests(), ["node 2: 0 deferred"]);
+}

@@ -1,6 +1,6 @@
 //! A query's place among its client's calls, and whom a refusal blocks.
 
-use runnel_client_core::{CallId, HoldOperation, Operation, Start};
+use runnel_client_core::{CallId, HoldOperation, Operation, Sender, Start};
 use runnel_proto::Code;
 use runnel_proto::wire::{self, Follow, Followed, answer, call};
 
@@ -103,8 +103,8 @@ fn a_send_that_waits_for_a_read_is_refused_if_the_send_before_it_ends_as_unknown
     );
 }
 
-fn send_as(stage: &mut Stage, task: Option<u64>) -> CallId {
-    stage.machine.name_task(task);
+fn send_as(stage: &mut Stage, sender: Sender) -> CallId {
+    stage.machine.name_sender(sender);
     stage.send("")
 }
 
@@ -113,29 +113,43 @@ fn a_look_at_a_refusal_frees_the_channel_for_no_task_that_has_refusals_of_its_ow
     for looks_at_cause in [true, false] {
         let mut stage = open();
         let tasks = if looks_at_cause { [1, 2, 2] } else { [2, 2, 1] };
-        let calls = tasks.map(|task| (task, send_as(&mut stage, Some(task))));
+        let calls = tasks.map(|task| (task, send_as(&mut stage, Sender::Task(task))));
         let of = |task| calls.iter().find(|call| call.0 == task).unwrap().1;
         stage.answer(1, 2, refused(Code::TopicFull));
         stage.machine.handle_reported(of(1));
-        let next = [1, 2, 3].map(|task| send_as(&mut stage, Some(task)));
+        let next = [1, 2, 3].map(|task| send_as(&mut stage, Sender::Task(task)));
         assert_eq!(next.map(|it| stage.outcome(it)), ["waiting", "refused EARLIER_SEND_REFUSED", "waiting"]);
 
         stage.machine.handle_reported(of(2));
-        let again = send_as(&mut stage, Some(2));
+        let again = send_as(&mut stage, Sender::Task(2));
         assert_eq!(stage.outcome(again), "waiting");
     }
 }
 
 #[test]
-fn without_names_for_tasks_each_refusal_must_be_seen_or_dropped() {
+fn without_names_for_tasks_a_refusal_of_each_stretch_must_be_seen_or_dropped() {
     let mut stage = open();
-    let calls = [(); 2].map(|()| send_as(&mut stage, None));
+    let calls = [1, 2].map(|stretch| send_as(&mut stage, Sender::Anyone(stretch)));
     stage.answer(1, 2, refused(Code::TopicFull));
     stage.machine.handle_reported(calls[0]);
-    let blocked = send_as(&mut stage, None);
+    let blocked = send_as(&mut stage, Sender::Anyone(3));
     assert_eq!(stage.outcome(blocked), "refused EARLIER_SEND_REFUSED");
     stage.machine.handle_reported(blocked);
     stage.machine.handle_discarded(calls[1]);
-    let again = send_as(&mut stage, None);
+    let again = send_as(&mut stage, Sender::Anyone(4));
     assert_eq!(stage.outcome(again), "waiting");
+}
+
+#[test]
+fn a_chained_send_names_the_one_before_it_and_is_refused_if_that_never_left() {
+    let mut stage = Stage::new(runnel_client_core::Config { independent_sends: true, ..config() });
+    let behind = |stage: &mut Stage, bytes| {
+        let send = Operation::Send("chat".into(), vec![0; bytes].into(), Vec::new());
+        stage.machine.call_behind(stage.now, stage.deadline(), send)
+    };
+    stage.send("first");
+    let calls = [1, 2 << 20, 1].map(|bytes| behind(&mut stage, bytes));
+    stage.opened(1, 1, SESSION);
+    assert_eq!(Vec::from_iter(stage.calls().iter().map(|call| call.previous)), [0, 1]);
+    assert_eq!(stage.outcome(calls[2]), "refused EARLIER_SEND_REFUSED");
 }

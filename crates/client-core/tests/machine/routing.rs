@@ -143,3 +143,15 @@ fn an_offered_description_is_asked_of_one_node_and_of_another_if_that_fails() {
     stage.wait(1_000);
     assert_eq!(stage.requests(), NOTHING);
 }
+
+#[test]
+fn an_open_that_has_been_given_up_is_awaited_for_longer_the_next_time() {
+    let (mut stage, _) = Stage::holding(config());
+    stage.tell(3, event::Kind::Route(route(2, 3)));
+    stage.wait(3_000);
+    stage.requests();
+    stage.wait(5_999);
+    assert_eq!(stage.requests(), NOTHING);
+    stage.wait(1);
+    assert_eq!(stage.requests().len(), 1);
+}

@@ -160,7 +160,12 @@ fn a_replay_goes_on_from_its_read_until_the_latest_end_that_it_has_been_told_of(
 }
 
 #[test]
-fn a_replay_asks_once_more_for_a_page_ahead_that_has_not_come_in_time() {
+fn a_replay_has_more_time_for_a_page_ahead_only_if_its_reader_was_away() {
+    assert_eq!([0, 1_000].map(after_outage), ["UNAVAILABLE", "Waiting"]);
+}
+
+/// What a reader finds that asks so long after the call for the page ahead has run out of time.
+fn after_outage(away_ms: u64) -> String {
     let mut stage = Stage::new(config());
     let (timeout, start) = (Duration::from_millis(DEADLINE_MS), runnel_client_core::Start::Oldest);
     let replay = stage.machine.open_replay(stage.now, timeout, "chat".into(), start, 0);
@@ -170,9 +175,23 @@ fn a_replay_asks_once_more_for_a_page_ahead_that_has_not_come_in_time() {
     let first = runnel_proto::wire::Page { messages, end: Some(at(3)), generation: 0 };
     stage.answer(1, 1, answer::Kind::Page(first));
     assert_eq!(take(&mut stage, replay), "1 to 1");
-    for _ in 0..2 {
+    for millis in [DEADLINE_MS + away_ms, 1] {
         assert!(stage.machine.continue_tail(stage.now, replay));
-        stage.wait(DEADLINE_MS + 1);
+        stage.wait(millis);
     }
-    assert!(matches!(stage.machine.take_from_tail(replay), TailEvent::Failed(_)));
+    let found = take(&mut stage, replay);
+    stage.wait(DEADLINE_MS);
+    assert_eq!(take(&mut stage, replay), "UNAVAILABLE");
+    found
+}
+
+#[test]
+fn a_reader_that_waits_hears_of_an_outage_after_one_timeout() {
+    let (mut stage, tail) = tailing();
+    stage.answer(1, 1, page(1, true));
+    assert_eq!(take(&mut stage, tail), "1 to 1");
+    stage.wait(20_000 + DEADLINE_MS);
+    assert!(stage.machine.continue_tail(stage.now, tail));
+    stage.wait(1);
+    assert_eq!(take(&mut stage, tail), "UNAVAILABLE");
 }

@@ -28,9 +28,16 @@ impl PendingAppends {
         let endings = vec![None; appends.len()];
         let first = handle.turn(|state| {
             let (now, deadline) = patience.starting_now();
-            let mut calls = (appends.into_iter()).map(|(channel, append)| {
-                state.machine.name_task(Some(super::pending::current_task()));
-                state.machine.call(now, deadline, Operation::Append(channel, append))
+            state.machine.name_sender(super::pending::current_task());
+            let (mut appends, mut is_chained) = (appends.into_iter().peekable(), false);
+            let mut calls = std::iter::from_fn(|| {
+                let (channel, append) = appends.next()?;
+                let is_followed = appends.peek().is_some_and(|(next, _)| *next == channel);
+                let append = Operation::Append(channel, append);
+                Some(match std::mem::replace(&mut is_chained, is_followed) {
+                    true => state.machine.call_behind(now, deadline, append),
+                    false => state.machine.call(now, deadline, append),
+                })
             });
             let first = calls.next()?;
             assert!(calls.map(|call| call.0).eq(first.0 + 1..first.0 + endings.len() as u64));

@@ -303,6 +303,9 @@ impl Client {
 
     /// Like [`try_append`](Self::try_append) for each in turn, but far cheaper. The client does nothing else meanwhile, so
     /// give it a few hundred at most.
+    ///
+    /// Even with [`independent_sends`](Builder::independent_sends), one that directly follows another to its channel is stored
+    /// only if that is. It may then be refused with `EARLIER_SEND_REFUSED` also if that is stored, and can be made again.
     #[must_use = "only the verdicts say whether anything was stored"]
     pub fn try_append_all(&self, appends: Vec<(Channel, Box<Append>)>) -> PendingAppends {
         PendingAppends::new(&self.handle, self.patience, appends)

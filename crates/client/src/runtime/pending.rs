@@ -13,7 +13,7 @@ use super::clock::{Patience, now};
 use super::handle::Handle;
 use super::shared::State;
 use super::waiters::Tagged;
-use crate::protocol::{CallId, Ending, Failure, Held, HoldId, Operation, Outcome, Reply};
+use crate::protocol::{CallId, Ending, Failure, Held, HoldId, Operation, Outcome, Reply, Sender};
 
 /// Turns an ok answer into what the method promised.
 pub(super) enum Finish<T> {
@@ -34,10 +34,10 @@ pub(super) const CLUSTER: Finish<Arc<Cluster>> =
     Finish::Reply(|reply| if let Reply::Cluster(cluster) = reply { Some(cluster) } else { None });
 
 /// Names the caller's task, or its thread if it has none.
-pub(super) fn current_task() -> u64 {
+pub(super) fn current_task() -> Sender {
     let hasher = foldhash::fast::FixedState::default();
-    tokio::task::try_id()
-        .map_or_else(|| hasher.hash_one((0, thread::current().id())), |task| hasher.hash_one(task))
+    let of_thread = || hasher.hash_one((0, thread::current().id()));
+    Sender::Task(tokio::task::try_id().map_or_else(of_thread, |task| hasher.hash_one(task)))
 }
 
 /// A call that has already taken its place in the order. Await it for its [`Outcome`].
@@ -94,7 +94,7 @@ impl<T> Pending<T> {
         operation: Operation,
     ) -> Pending<T> {
         Pending::new(handle, patience, finish, |state, now, deadline| {
-            state.machine.name_task(Some(current_task()));
+            state.machine.name_sender(current_task());
             state.machine.call(now, deadline, operation)
         })
     }

@@ -84,7 +84,8 @@ impl Exchange {
         self.read.get().is_some()
     }
 
-    fn confirm(&self) -> Result<(), Error> {
+    /// Fails once the live read is over.
+    pub fn confirm(&self) -> Result<(), Error> {
         if self.seat.connection_table.is_stopping() {
             return Err(Error::new(Code::Unavailable, "the node is stopping; go on at another"));
         }

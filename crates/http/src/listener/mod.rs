@@ -51,6 +51,9 @@ const MAX_UNSENT_BYTES: usize = 16 << 10;
 const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
 /// How long the port stays open for the handshakes that were under way when the server began to close it.
 const LAST_HANDSHAKES: Duration = Duration::from_millis(200);
+/// What may arrive of a request's body beyond what has been read of it. The connection's window has this for every request,
+/// so a body that is not being read holds up no other.
+const REQUEST_WINDOW_BYTES: u32 = 64 << 10;
 const HTTP2: &[u8] = b"h2";
 
 /// Answers a request, which has its [`Exchange`] among its extensions.
@@ -160,6 +163,8 @@ async fn converse_in_tls(stream: TcpStream, tls: TlsAcceptor, routes: Routes, se
 async fn converse_in_http2(stream: impl AsyncRead + AsyncWrite + Unpin, routes: Routes, seat: Arc<Seat>) {
     let mut http = http2::Builder::new(tasks::Executor);
     http.max_concurrent_streams(MAX_REQUESTS).max_header_list_size(MAX_HEAD_BYTES as u32);
+    http.initial_stream_window_size(REQUEST_WINDOW_BYTES);
+    http.initial_connection_window_size(2 * MAX_REQUESTS * REQUEST_WINDOW_BYTES);
     http.max_pending_accept_reset_streams(MAX_EARLY_RESETS);
     let connection_table = seat.connection_table.clone();
     let service = service_fn(move |request| Box::pin(answer(request, routes.clone(), seat.clone(), None)));

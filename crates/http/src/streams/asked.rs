@@ -9,8 +9,8 @@ use axum::http::{HeaderMap, HeaderName, Method, StatusCode, Uri};
 use percent_encoding::percent_decode_str;
 use runnel_auth::{Action, Scope};
 use runnel_client::wire::Payer;
-use runnel_client::{Bytes, Channel, Error};
-use runnel_node::audit::Purpose;
+use runnel_client::{Bytes, Channel, Code, Error};
+use runnel_node::audit::{Act, Purpose};
 use runnel_proto::name;
 
 use super::caller::Caller;
@@ -131,6 +131,18 @@ impl Asked {
         })?;
         let channel = Channel::new(name.clone()).in_topic(topic.clone());
         Ok(self.caller.payer().iter().fold(channel, Channel::on_behalf_of))
+    }
+
+    /// Refuses a batch of which no line could be allowed, before its body takes any room.
+    pub fn check_sends_anywhere(&self) -> Result<(), Problem> {
+        if self.caller.sends_anywhere() {
+            return Ok(());
+        }
+        let error = Error::new(Code::Forbidden, "the access token may send to no channel");
+        let origin = Origin { subject: self.caller.subject(), address: self.exchange.address, via: "http" };
+        let act = audited::act(&self.method, self.family, (&[], &[]), &[]);
+        audit::report(&self.config, origin, Act { topic: None, channel: None, ..act }, Some(&error));
+        Err(error.into())
     }
 
     /// Refuses the headers and parameters that a batch's sender would take to apply to its lines.

@@ -1,5 +1,6 @@
 //! Receiving a request's body, within bounds on its size, on its time, and on the memory of all of them together.
 
+use std::cmp::Ordering;
 use std::time::Duration;
 
 use axum::body::{Body, BodyDataStream};
@@ -9,6 +10,7 @@ use parking_lot::Mutex;
 use runnel_client::limits::MAX_MESSAGE_BYTES;
 use runnel_client::{Bytes, Code, Error, wire};
 use runnel_node::{Shares, SubjectId};
+use tokio::sync::Semaphore;
 use tokio::time::timeout;
 
 use crate::Problem;
@@ -19,15 +21,18 @@ pub const WHOLE_BYTES: usize = 2 * MAX_MESSAGE_BYTES;
 const BEGINNING_BYTES: usize = 8 << 10;
 /// Of each of the two.
 const ROOM_BYTES: usize = 64 << 20;
-/// A subject that has no more than this in a room is let in also when that is nearly full.
-const MODEST_BYTES: [usize; 2] = [8 * BEGINNING_BYTES, 2 * MAX_MESSAGE_BYTES];
+/// A subject that has only one request in a room, or no more than one part in so many, is let in also when that is nearly full.
+const MODEST_DIVISORS: [usize; 2] = [1_024, 32];
 /// What a message of an array takes beside its bytes, with the copy that is kept for another try.
 const MESSAGE_BYTES: usize = 2 * size_of::<wire::Send>();
-const PATIENCE: Duration = Duration::from_secs(30);
+pub const PATIENCE: Duration = Duration::from_secs(30);
+/// So many streaming bodies may finish and store a line without room for it. Otherwise their lines could all wait for each other.
+const OVERDRAFTS: usize = 8;
 
 pub struct Bodies {
     rooms: Mutex<[Shares; 2]>,
     capacities: [usize; 2],
+    pub overdrafts: Semaphore,
 }
 
 impl Default for Bodies {
@@ -68,8 +73,22 @@ impl Received<'_> {
 
     /// Gives back all room that has been made since the body was received.
     pub fn release_extra_room(&mut self) {
-        let beginning = self.own_bytes.min(BEGINNING_BYTES);
-        let (mut rooms, kept) = (self.bodies.rooms.lock(), [beginning, self.own_bytes - beginning]);
+        self.shrink_to(self.own_bytes);
+    }
+
+    /// Takes or gives back room, so that it has so much. It keeps what it has if there is too little.
+    pub fn resize(&mut self, bytes: usize) -> Result<(), Error> {
+        match bytes.cmp(&self.taken.iter().sum()) {
+            Ordering::Greater => return self.grow_to(bytes),
+            Ordering::Less => self.shrink_to(bytes),
+            Ordering::Equal => {}
+        }
+        Ok(())
+    }
+
+    fn shrink_to(&mut self, bytes: usize) {
+        let beginning = bytes.min(BEGINNING_BYTES);
+        let (mut rooms, kept) = (self.bodies.rooms.lock(), [beginning, bytes - beginning]);
         for (at, room) in rooms.iter_mut().enumerate() {
             room.count(self.subject, kept[at] as isize - self.taken[at] as isize);
         }
@@ -82,8 +101,11 @@ impl Received<'_> {
         let beginning = bytes.min(BEGINNING_BYTES);
         let (mut rooms, wanted) = (self.bodies.rooms.lock(), [beginning, bytes - beginning]);
         for (at, room) in rooms.iter_mut().enumerate() {
-            let more = wanted[at] - self.taken[at];
-            if more > 0 && !room.admits(self.subject, more, self.bodies.capacities[at], MODEST_BYTES[at]) {
+            let (more, capacity) = (wanted[at] - self.taken[at], self.bodies.capacities[at]);
+            let is_only_request = || room.of(self.subject) == self.taken[at];
+            let admits = |modest| room.admits(self.subject, more, capacity, modest);
+            if more > 0 && !(admits(capacity / MODEST_DIVISORS[at]) || is_only_request() && admits(capacity))
+            {
                 return Err(full());
             }
             room.count(self.subject, more as isize);
@@ -96,7 +118,11 @@ impl Received<'_> {
 impl Bodies {
     /// With so many bytes for what follows the bodies' beginnings.
     pub fn new(room_bytes: usize) -> Bodies {
-        Bodies { rooms: Mutex::default(), capacities: [ROOM_BYTES, room_bytes] }
+        Bodies {
+            rooms: Mutex::default(),
+            capacities: [ROOM_BYTES, room_bytes],
+            overdrafts: Semaphore::new(OVERDRAFTS),
+        }
     }
 
     /// An empty body, through which its owner can make room.
@@ -168,7 +194,7 @@ fn has_other_transfer_coding(headers: &HeaderMap) -> bool {
         || codings.next().is_some()
 }
 
-fn late() -> Problem {
+pub fn late() -> Problem {
     Problem::new(StatusCode::REQUEST_TIMEOUT, format!("a body must arrive in {PATIENCE:?}"))
 }
 
@@ -199,6 +225,15 @@ mod tests {
         assert!(is_taken(2, vec![0; MAX_MESSAGE_BYTES].into()).await);
         drop(hogs);
         assert!(is_taken(1, "more".into()).await);
+    }
+
+    #[test]
+    fn a_subject_s_only_request_is_let_in_beside_one_that_fills_the_room() {
+        let bodies = Bodies::default();
+        let (mut hogs, mut only) = (Vec::new(), bodies.nothing(SubjectId(2)));
+        while hogs.push_mut(bodies.nothing(SubjectId(1))).resize(MAX_MESSAGE_BYTES).is_ok() {}
+        assert!(only.resize(ROOM_BYTES / 10).is_ok());
+        assert!(bodies.nothing(SubjectId(2)).resize(MAX_MESSAGE_BYTES).is_err());
     }
 
     #[tokio::test(start_paused = true)]

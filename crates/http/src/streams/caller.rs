@@ -36,6 +36,11 @@ impl Caller {
         self.0.as_ref().is_none_or(|(_, grants)| grants.consumes_in_any_group(scope))
     }
 
+    pub fn sends_anywhere(&self) -> bool {
+        let sends = |action| matches!(action, Action::Send | Action::Admin);
+        self.0.as_ref().is_none_or(|(_, grants)| grants.all.iter().any(|grant| sends(grant.action)))
+    }
+
     pub fn subject(&self) -> Option<&str> {
         self.0.as_ref().map(|(_, grants)| grants.subject.as_str())
     }

@@ -13,24 +13,24 @@ mod clients;
 mod compression;
 mod extensions;
 mod headers;
+mod inflow;
 mod json;
 mod leftovers;
 mod live;
 mod offset;
 mod openapi;
 mod origins;
-mod pace;
 mod parts;
 mod preconditions;
 mod queues;
 mod read;
 mod receipt;
+mod retries;
 mod seam;
 mod series;
 mod tally;
 mod terms;
 mod trace;
-mod turns;
 mod upload;
 mod write;
 
@@ -81,6 +81,19 @@ impl Streams {
     /// The client for the request's channel.
     fn client(&self, asked: &Asked) -> Result<Client, Problem> {
         self.clients.for_hash(asked.channel_hash())
+    }
+
+    /// Makes the request a live read, which counts against its subject's quota of connections and ends with its token.
+    fn keep_open(&self, asked: &Asked) -> Result<(), Problem> {
+        let caller = asked.caller.clone();
+        let counted = match caller.payer() {
+            Some(payer) => self.config.vitals.ledger().admit_live_read(&payer, asked.topic())?,
+            None => None,
+        };
+        Ok(asked.exchange.keep(caller.subject_id(), move || {
+            caller.confirm()?;
+            counted.as_ref().map_or(Ok(()), |read| read.confirm())
+        })?)
     }
 
     /// Whether a quota could refuse one of the caller's writes.

@@ -14,8 +14,9 @@ use runnel_client::{Append, AppendMode, Appended, Bytes, Channel, Client, Code, 
 
 use super::asked::{Asked, Family};
 use super::body::Received;
+use super::retries::Writer;
 use super::trace::Traced;
-use super::{Streams, json, pace};
+use super::{Streams, json};
 use crate::Problem;
 
 /// The most of a body that may be stored in parts.
@@ -55,7 +56,8 @@ pub async fn append(
     terms: Append,
 ) -> Result<Appended, Problem> {
     let (parts, mut has_stored, mut answer) = (cut(&body.bytes)?, false, Appended::default());
-    let (client, has_quota) = (&streams.client(asked)?, streams.has_quota(&asked.caller, asked.topic()));
+    let client = &streams.client(asked)?;
+    let writer = Writer { has_parts: true, ..Writer::new(streams, asked, client, channel) };
     for (index, range) in parts.iter().enumerate() {
         let has_more_parts = index + 1 < parts.len();
         let part = async {
@@ -76,11 +78,11 @@ pub async fn append(
                 ..terms.clone()
             };
             // The first parts' contexts could use up the quota that the last parts need.
-            let append = match has_quota {
+            let append = match writer.has_quota {
                 true => Traced::plain(append),
                 false => Traced::new(&asked.headers, body, array.len(), append),
             };
-            Ok::<_, Problem>(pace::append(streams, &asked.caller, client, channel, append).await?)
+            Ok::<_, Problem>(writer.append(append).await?)
         };
         answer = match part.await {
             Err(problem) if has_stored => return Err(half_stored(problem.code, &problem.message)),

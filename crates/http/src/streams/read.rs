@@ -27,7 +27,7 @@ pub async fn catch_up(streams: &Streams, asked: &Asked) -> Result<Response, Prob
     let read = gather(client, &channel, offset.follow());
     let (chunk, body) = streams.reads.in_turn(asked, client, &channel, offset.position(), read).await?;
     let owed = Owed::of(asked.parameter("offset")?);
-    let (body, next) = owed.settle(&chunk, body, &chunk.next_bookmark().to_string(), false);
+    let (body, next) = owed.settle(&chunk, body, &chunk.next_bookmark().to_string());
     Ok(if offset == Offset::Now {
         chunk.response(body, &next)
     } else {

@@ -95,8 +95,15 @@ pub struct Owed(Option<(Position, Seam)>);
 impl Owed {
     pub fn of(offset: Option<&str>) -> Owed {
         let Some((offset, Some(seam))) = offset.map(split) else { return Owed::default() };
-        let position = offset.split(['_', '.']).next().and_then(|position| position.parse().ok());
-        Owed(position.map(|position| (position, seam)))
+        Owed(position_of(offset).map(|position| (position, seam)))
+    }
+
+    /// What a holder is owed that has just attached, or is given messages again. Its predecessor's commit may have
+    /// covered the beginning of a character that ends in the chunk.
+    pub async fn at_start_of(chunk: &Chunk, client: &Client, channel: &Channel) -> Result<Owed, Problem> {
+        let seam = Seam::before(chunk, client, channel).await?;
+        let is_owed = !seam.is_empty() && seam.0 != b"\r" && may_be_utf8(&chunk.form);
+        Ok(Owed(is_owed.then_some((chunk.after, seam))))
     }
 
     pub fn into_seam(self) -> Option<(Position, Seam)> {
@@ -125,9 +132,7 @@ impl Owed {
     }
 
     /// Gives the body and the offset of an answer that is no event. `body` and `offset` are those of the chunk itself.
-    ///
-    /// Nothing is held back from a holder, so that it can commit all that it has read.
-    pub fn settle(&self, chunk: &Chunk, body: Bytes, offset: &str, is_holder: bool) -> (Bytes, String) {
+    pub fn settle(&self, chunk: &Chunk, body: Bytes, offset: &str) -> (Bytes, String) {
         if !has_seams(chunk) {
             return (body, offset.to_owned());
         }
@@ -143,9 +148,14 @@ impl Owed {
         if !is_inside || chunk.is_last() {
             return (text, offset.to_owned());
         }
-        let end = if is_holder || !may_be_utf8(&chunk.form) { text.len() } else { whole };
+        let end = if may_be_utf8(&chunk.form) { whole } else { text.len() };
         (text.slice(..end), marked(offset, &text[end..]))
     }
+}
+
+/// The position in a reader's or a holder's offset.
+pub fn position_of(offset: &str) -> Option<Position> {
+    offset.split(['_', '.', '~']).next()?.parse().ok()
 }
 
 fn marked(offset: &str, owed: &[u8]) -> String {
@@ -173,6 +183,10 @@ fn may_be_utf8(form: &Form) -> bool {
     charset.is_none_or(|(_, value)| value.trim().trim_matches('"').eq_ignore_ascii_case("utf-8"))
 }
 
+pub fn is_utf8_text(form: &Form) -> bool {
+    live::is_text(form) && may_be_utf8(form)
+}
+
 /// Whether a chunk's messages are pieces of one text.
 pub fn has_seams(chunk: &Chunk) -> bool {
     live::is_text(&chunk.form) && !json::is_json(&chunk.form.content_type)
@@ -188,7 +202,7 @@ fn is_continuation(byte: u8) -> bool {
 }
 
 /// All but an incomplete character at the end. Bytes that can never become one are not held back.
-fn whole_characters(text: &[u8]) -> &[u8] {
+pub fn whole_characters(text: &[u8]) -> &[u8] {
     let last = text.iter().rev().take(MAX_BYTES).position(|&byte| !is_continuation(byte));
     let (before, last) = text.split_at(last.map_or(text.len(), |back| text.len() - 1 - back));
     let is_incomplete =

@@ -144,7 +144,9 @@ pub fn messages(family: Family, terms: &Append, body: &Bytes) -> Result<Vec<wire
         true => Vec::new(),
         false if is_json(terms) => json::split(body, send)?,
         false if may_be_cut && body.len() > MAX_MESSAGE_BYTES => {
-            vec![send(body.slice(..MAX_MESSAGE_BYTES)), send(body.slice(MAX_MESSAGE_BYTES..))]
+            let cut = super::seam::whole_characters(&body[..MAX_MESSAGE_BYTES]).len();
+            let cut = if body.len() - cut > MAX_MESSAGE_BYTES { MAX_MESSAGE_BYTES } else { cut };
+            vec![send(body.slice(..cut)), send(body.slice(cut..))]
         }
         false => vec![send(body.clone())],
     })

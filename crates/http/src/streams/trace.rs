@@ -5,10 +5,9 @@
 
 use axum::http::{HeaderMap, HeaderName, HeaderValue};
 use runnel_client::limits::{MAX_APPEND_BYTES, append_bytes, message_bytes};
-use runnel_client::{Append, Appended, Bytes, Channel, Client, Code, Failure, Header, Outcome};
+use runnel_client::{Append, Bytes, Header};
 
 use super::body::Received;
-use super::turns;
 
 const PARENT: HeaderName = HeaderName::from_static("traceparent");
 const STATE: HeaderName = HeaderName::from_static("tracestate");
@@ -21,7 +20,6 @@ const MAX_GROWTH: usize = 4;
 const HEADER_COST: usize = 3 * (size_of::<Header>() + 16);
 
 /// An append, with its request's trace context and without.
-#[derive(Clone)]
 pub struct Traced {
     traced: Option<Append>,
     plain: Append,
@@ -50,17 +48,13 @@ impl Traced {
         Traced { traced, plain }
     }
 
-    /// Makes the append with the context, or else without it if a limit that counts its bytes refuses that.
-    pub async fn make(self, client: &Client, channel: &Channel) -> Outcome<Appended> {
-        use Code::{DiskFull, LimitReached, MessageTooLarge, QuotaExceeded};
-        if let Some(traced) = self.traced {
-            match turns::append(client, channel, traced).await {
-                Err(Failure::Refused(error))
-                    if matches!(error.code(), MessageTooLarge | QuotaExceeded | LimitReached | DiskFull) => {}
-                outcome => return outcome,
-            }
-        }
-        turns::append(client, channel, self.plain).await
+    pub fn has_context(&self) -> bool {
+        self.traced.is_some()
+    }
+
+    /// The append with the context, if it has one and that is wanted, or else without.
+    pub fn form(&self, wants_context: bool) -> &Append {
+        self.traced.as_ref().filter(|_| wants_context).unwrap_or(&self.plain)
     }
 }
 

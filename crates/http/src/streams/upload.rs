@@ -1,34 +1,31 @@
 //! `POST ?streaming`: a body whose pieces are stored, and so delivered, as they arrive.
 //!
 //! What is stored is always the start of the body. Without a producer, one append is under way at a time, and takes all that
-//! has arrived meanwhile. With one, each line is an append with a seq of its own, so that a repeat is cut in the same way.
+//! has arrived meanwhile, as far as every limit takes it together. With one, each line is an append with a seq of its own, so that a repeat is cut in the same way.
 
-use std::future::poll_fn;
-use std::time::Duration;
-
-use axum::body::{Body, BodyDataStream};
+use axum::body::Body;
 use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
-use futures_util::StreamExt;
 use runnel_auth::Action;
-use runnel_client::{Append, AppendMode, Appended, Bytes, Code, Error, Failure, Form, Producer, Verdict};
+use runnel_client::{Append, AppendMode, Appended, Bytes, Code, Failure, Form, Producer, Verdict};
+use tokio::time::{Instant, timeout};
 
 use super::asked::Asked;
 use super::body::{self, Received};
+use super::inflow::{Cuts, Inflow, ROOM_PAUSE};
 use super::preconditions::{self, Required};
 use super::receipt::{Posted, Receipt};
-use super::series::Series;
+use super::retries::Writer;
 use super::trace::Traced;
-use super::{Streams, extensions, headers, json, pace, terms};
+use super::{Streams, extensions, headers, json, seam, series, terms};
 use crate::Problem;
 
-/// A step stores lines until it has this much. About as much again is received meanwhile.
+/// A step stores at most this much, or what its subject may write in a second, unless that is one line.
 const STEP_BYTES: usize = 64 << 10;
 const STEP_LINES: usize = 1_000;
 /// What a producer's line takes beside its text: its append and its call.
 const LINE_BYTES: usize = 1_024;
-/// A model may think for minutes between two pieces.
-const SILENCE: Duration = Duration::from_secs(600);
+const MAX_CHARACTER_BYTES: usize = 4;
 
 pub async fn append(streams: &Streams, asked: &Asked, body: Body) -> Result<Response, Problem> {
     let channel = asked.channel(Action::Send)?;
@@ -43,25 +40,20 @@ pub async fn append(streams: &Streams, asked: &Asked, body: Body) -> Result<Resp
             "a streaming body with a producer's headers must be JSON, since only lines are cut alike in a repeat",
         ));
     }
-    let caller = asked.caller.clone();
-    asked.exchange.keep(caller.subject_id(), move || caller.confirm())?;
-    let (client, has_quota) = (&streams.client(asked)?, streams.has_quota(&asked.caller, asked.topic()));
-    let room = || streams.bodies.nothing(asked.caller.subject_id());
-    let mut inflow = Inflow {
-        asked,
-        pieces: body.into_data_stream(),
-        has_lines: terms::is_json(&terms),
-        waiting: Vec::new(),
-        ready_bytes: 0,
-        end: None,
-        room: room(),
+    streams.keep_open(asked)?;
+    let cuts = match terms.form.as_ref() {
+        _ if terms::is_json(&terms) => Cuts::Lines,
+        Some(form) if seam::is_utf8_text(form) => Cuts::Characters,
+        _ => Cuts::Anywhere,
     };
+    let (client, mut inflow) = (&streams.client(asked)?, Inflow::new(asked, &streams.bodies, body, cuts));
     let mut upload = Upload {
-        series: Series { streams, caller: &asked.caller, client, channel: &channel, has_quota },
+        writer: Writer { has_parts: true, ..Writer::new(streams, asked, client, &channel) },
         asked,
         terms,
-        room: room(),
-        step_lines: STEP_LINES,
+        room: streams.bodies.nothing(asked.caller.subject_id()),
+        has_overdraft: false,
+        most_joined: STEP_BYTES,
         stored: 0,
         is_news: false,
         last: None,
@@ -70,79 +62,16 @@ pub async fn append(streams: &Streams, asked: &Asked, body: Body) -> Result<Resp
     Ok(upload.answer(failure))
 }
 
-/// The part of the body that has arrived and has not been taken.
-struct Inflow<'a> {
-    asked: &'a Asked,
-    pieces: BodyDataStream,
-    has_lines: bool,
-    waiting: Vec<u8>,
-    /// How much of `waiting` can be stored, which is all but an unfinished line.
-    ready_bytes: usize,
-    end: Option<Result<(), Problem>>,
-    room: Received<'a>,
-}
-
-impl Inflow<'_> {
-    /// Waits for something to store. Gives `None` once the body has ended properly.
-    async fn take(&mut self) -> Result<Option<Bytes>, Problem> {
-        while self.ready_bytes == 0 {
-            match &self.end {
-                Some(end) => return end.clone().map(|()| None),
-                None => self.receive().await,
-            }
-        }
-        let rest = self.waiting.split_off(std::mem::take(&mut self.ready_bytes));
-        Ok(Some(std::mem::replace(&mut self.waiting, rest).into()))
-    }
-
-    /// Receives until there is enough for the next step. It never returns, and loses nothing when it is dropped.
-    async fn read_ahead<T>(&mut self) -> T {
-        while self.end.is_none() && self.ready_bytes < STEP_BYTES {
-            self.receive().await;
-        }
-        std::future::pending().await
-    }
-
-    async fn receive(&mut self) {
-        let piece = tokio::select! {
-            biased;
-            error = poll_fn(|context| self.asked.exchange.poll_over(context)) => Err(error.into()),
-            piece = self.pieces.next() => piece.transpose().map_err(|_| Problem::bad_request("the body broke off")),
-            () = tokio::time::sleep(SILENCE) => {
-                Err(Problem::new(StatusCode::REQUEST_TIMEOUT, format!("nothing has arrived for {SILENCE:?}")))
-            }
-        };
-        match piece {
-            Ok(Some(piece)) => self.end = self.add(&piece).err().map(Err),
-            Ok(None) => (self.end, self.ready_bytes) = (Some(Ok(())), self.waiting.len()),
-            Err(problem) => self.end = Some(Err(problem)),
-        }
-    }
-
-    fn add(&mut self, piece: &[u8]) -> Result<(), Problem> {
-        let before = self.waiting.len();
-        self.waiting.extend_from_slice(piece);
-        self.room.release_extra_room();
-        self.room.make_room_for_bytes(self.waiting.capacity())?;
-        self.ready_bytes = match self.has_lines {
-            true => memchr::memrchr(b'\n', piece).map_or(self.ready_bytes, |at| before + at + 1),
-            false => self.waiting.len(),
-        };
-        if self.waiting.len() - self.ready_bytes > body::WHOLE_BYTES {
-            let why = format!("a line may have {} bytes", body::WHOLE_BYTES);
-            return Err(Error::new(Code::MessageTooLarge, why).into());
-        }
-        Ok(())
-    }
-}
-
 struct Upload<'a> {
-    series: Series<'a>,
+    writer: Writer<'a>,
     asked: &'a Asked,
     /// Those of the request. Its producer's seq is that of the next line.
     terms: Append,
+    /// For the present step's appends.
     room: Received<'a>,
-    step_lines: usize,
+    has_overdraft: bool,
+    /// How many lines, or else bytes, the next append may join.
+    most_joined: usize,
     /// How many lines, or else bytes, are known to be stored. Blank lines do not count.
     stored: usize,
     /// Whether this request has changed the stream.
@@ -154,14 +83,16 @@ impl Upload<'_> {
     async fn store_all(&mut self, inflow: &mut Inflow<'_>) -> Result<(), Box<Receipt>> {
         let mut is_first = true;
         while let Some(taken) = inflow.take().await.map_err(refusal)? {
-            let has_mark = std::mem::take(&mut is_first) && inflow.has_lines;
+            let has_mark = std::mem::take(&mut is_first) && inflow.cuts == Cuts::Lines;
             if has_mark {
                 json::check_not_utf16(&taken).map_err(refusal)?;
             }
             let taken = if has_mark { taken.slice_ref(json::text(&taken)) } else { taken };
+            let largest_piece = inflow.largest_piece;
+            self.has_overdraft = inflow.has_overdraft();
             tokio::select! {
                 biased;
-                stored = self.store(taken) => stored?,
+                stored = self.store(taken, largest_piece) => stored?,
                 never = inflow.read_ahead() => never,
             }
         }
@@ -175,50 +106,88 @@ impl Upload<'_> {
         }
     }
 
-    async fn store(&mut self, taken: Bytes) -> Result<(), Box<Receipt>> {
-        if !terms::is_json(&self.terms) {
-            self.make_room(taken.len(), 1)?;
-            for piece in taken.chunks(STEP_BYTES) {
-                let append = self.append_of(0, &taken.slice_ref(piece)).map_err(refusal)?;
-                self.append_one(append, piece.len()).await?;
-            }
-            return Ok(());
+    async fn store(&mut self, taken: Bytes, largest_piece: usize) -> Result<(), Box<Receipt>> {
+        let Writer { streams, caller, .. } = self.writer;
+        let rates = caller
+            .payer()
+            .map(|payer| streams.config.vitals.ledger().write_rates(&payer, self.asked.topic()));
+        let [messages, bytes] = rates.unwrap_or_default().map(|rate| rate.unwrap_or(u64::MAX) as usize);
+        match terms::is_json(&self.terms) {
+            true => self.store_lines(taken, messages, bytes.min(STEP_BYTES)).await,
+            false => self.store_bytes(taken, bytes.min(STEP_BYTES), largest_piece).await,
         }
-        let mut lines = json::lines(&taken).peekable();
+    }
+
+    async fn store_bytes(
+        &mut self,
+        mut rest: Bytes,
+        most_bytes: usize,
+        largest_piece: usize,
+    ) -> Result<(), Box<Receipt>> {
+        while !rest.is_empty() {
+            let most = self.most_joined.max(largest_piece).min(most_bytes).max(MAX_CHARACTER_BYTES);
+            let length =
+                if rest.len() > most { seam::whole_characters(&rest[..most]).len() } else { rest.len() };
+            let append = self.append_of(0, &rest.slice(..length)).map_err(refusal)?;
+            if self.append_joined(append, length, largest_piece.max(MAX_CHARACTER_BYTES)).await? {
+                rest = rest.slice(length..);
+            }
+        }
+        Ok(())
+    }
+
+    async fn store_lines(
+        &mut self,
+        taken: Bytes,
+        most_messages: usize,
+        most_bytes: usize,
+    ) -> Result<(), Box<Receipt>> {
+        let (mut lines, mut overdraft) = (json::lines(&taken).peekable(), None);
         while lines.peek().is_some() {
-            let (mut step, mut bytes, mut malformed) = (Vec::new(), 0, None);
+            let (mut step, mut messages, mut bytes, mut malformed) = (Vec::new(), 0, 0, None);
             while step.len() < STEP_LINES
-                && bytes < STEP_BYTES
-                && malformed.is_none()
-                && let Some((_, line)) = lines.next()
+                && let Some(&(_, line)) = lines.peek()
             {
-                bytes += line.len();
-                match self.append_of(step.len(), &taken.slice_ref(line)) {
-                    Ok(append) => step.push(append),
+                let append = match self.append_of(step.len(), &taken.slice_ref(line)) {
+                    Ok(append) => append,
                     Err(problem) => {
                         let number = self.stored + step.len() + 1;
                         let message =
                             format!("in line {number}, not counting blank ones, {}", problem.message);
                         malformed = Some(Problem { message, ..problem });
+                        break;
                     }
+                };
+                (messages, bytes) = (messages + append.messages.len(), bytes + line.len());
+                let fits = step.is_empty() || messages <= most_messages && bytes <= most_bytes;
+                let needs_no_room = step.is_empty() && (self.has_overdraft || overdraft.is_some());
+                if !(needs_no_room || fits && self.make_room(step.len(), append.messages.len())) {
+                    break;
                 }
+                step.push(append);
+                lines.next();
             }
-            let messages = step.iter().map(|append| append.messages.len()).sum();
-            self.make_room(taken.len() + step.len() * LINE_BYTES, messages)?;
             match self.terms.producer {
                 Some(_) => self.append_each(&step).await?,
                 None => self.append_together(&step).await?,
             }
-            malformed.map_or(Ok(()), |problem| Err(refusal(problem)))?;
+            self.room.release_extra_room();
+            drop(overdraft.take());
+            if let Some(problem) = malformed {
+                return Err(refusal(problem));
+            } else if step.is_empty() {
+                self.asked.exchange.confirm().map_err(|error| refusal(error.into()))?;
+                overdraft = timeout(ROOM_PAUSE, self.writer.streams.bodies.overdrafts.acquire()).await.ok();
+            }
         }
-        self.room.release_extra_room();
         Ok(())
     }
 
-    fn make_room(&mut self, bytes: usize, messages: usize) -> Result<(), Box<Receipt>> {
-        self.room.release_extra_room();
-        let made = self.room.make_room_for_bytes(bytes).and_then(|()| self.room.make_room_for(messages));
-        made.map_err(|error| refusal(error.into()))
+    /// Says whether a step of so many lines has room for one more. Any body may store one message at a time.
+    fn make_room(&mut self, lines: usize, messages: usize) -> bool {
+        // The room for lines doubles, so that few of them take the lock.
+        (!lines.is_power_of_two() || self.room.make_room_for_bytes(lines * LINE_BYTES).is_ok())
+            && (messages == 1 || self.room.make_room_for(messages).is_ok())
     }
 
     /// The terms of the append that is so many after the next. The rest of a body never enters a successor of its stream.
@@ -241,8 +210,8 @@ impl Upload<'_> {
 
     async fn append_each(&mut self, lines: &[Append]) -> Result<(), Box<Receipt>> {
         let mut outcomes = Vec::with_capacity(lines.len());
-        self.series.append(lines, |outcome| outcomes.push(outcome)).await;
-        // In a repeat, a line that was stored before can be refused, and the next one be stored.
+        let deadline = Instant::now() + series::PATIENCE;
+        series::append(self.writer, lines, Vec::new(), deadline, |outcome| outcomes.push(outcome)).await;
         self.is_news |= outcomes.iter().any(|outcome| match outcome {
             Ok(appended) => matches!(appended.verdict(), Verdict::Added | Verdict::Created),
             Err(problem) => problem.status == StatusCode::GATEWAY_TIMEOUT,
@@ -250,34 +219,53 @@ impl Upload<'_> {
         outcomes.into_iter().try_for_each(|outcome| self.note(outcome, 1))
     }
 
-    /// Limits count the lines of one append together, which the caller did not ask for. So only one line's refusal is final.
     async fn append_together(&mut self, mut lines: &[Append]) -> Result<(), Box<Receipt>> {
         while !lines.is_empty() {
-            let (now, later) = lines.split_at(lines.len().min(self.step_lines));
+            let (now, later) = lines.split_at(lines.len().min(self.most_joined));
             let messages = now.iter().flat_map(|line| line.messages.iter().cloned()).collect();
-            let append = Append { messages, ..self.next_append(0) };
-            if now.len() == 1 {
-                self.append_one(append, 1).await?;
-            } else {
-                self.series.caller.confirm().map_err(|error| refusal(error.into()))?;
-                match self.series.client.try_append(self.series.channel, append).await {
-                    Err(Failure::Refused(error)) if error.code() != Code::Unavailable => {
-                        self.step_lines = now.len() / 2;
-                        continue;
-                    }
-                    outcome => self.note(outcome.map_err(Problem::from), now.len())?,
-                }
+            if self.append_joined(Append { messages, ..self.next_append(0) }, now.len(), 1).await? {
+                lines = later;
             }
-            (lines, self.step_lines) = (later, STEP_LINES.min(self.step_lines + self.step_lines.div_ceil(4)));
         }
         Ok(())
     }
 
+    /// Limits count all of an append together, which the caller did not ask for. So only the refusal of no more than one
+    /// `piece` is final. Says whether the `amount` is stored. If not, the next append must join less.
+    async fn append_joined(
+        &mut self,
+        append: Append,
+        amount: usize,
+        piece: usize,
+    ) -> Result<bool, Box<Receipt>> {
+        if amount <= piece {
+            self.append_one(append, amount).await?;
+        } else {
+            self.writer.caller.confirm().map_err(|error| refusal(error.into()))?;
+            // Text is one message however much it joins, so less of it would only fall further behind a rate.
+            let again = (!terms::is_json(&self.terms)).then(|| Traced::plain(append.clone()));
+            let mut outcome = self.writer.client.try_append(self.writer.channel, append).await;
+            if let Some(again) = again
+                && outcome.as_ref().is_err_and(|failure| failure.error().retry_after.is_some())
+            {
+                outcome = Box::pin(self.writer.go_on(again, outcome)).await;
+            }
+            match outcome {
+                Err(Failure::Refused(error)) if error.code() != Code::Unavailable => {
+                    self.most_joined = amount / 2;
+                    return Ok(false);
+                }
+                outcome => self.note(outcome.map_err(Problem::from), amount)?,
+            }
+        }
+        self.most_joined = STEP_BYTES.min(self.most_joined + self.most_joined.div_ceil(4));
+        Ok(true)
+    }
+
     /// `amount` is how many lines or bytes the append stores.
     async fn append_one(&mut self, append: Append, amount: usize) -> Result<(), Box<Receipt>> {
-        let Series { streams, caller, client, channel, .. } = self.series;
-        caller.confirm().map_err(|error| refusal(error.into()))?;
-        let outcome = pace::append(streams, caller, client, channel, Traced::plain(append)).await;
+        self.writer.caller.confirm().map_err(|error| refusal(error.into()))?;
+        let outcome = self.writer.append(Traced::plain(append)).await;
         self.note(outcome.map_err(Problem::from), amount)
     }
 

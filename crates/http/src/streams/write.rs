@@ -11,8 +11,9 @@ use super::asked::Asked;
 use super::body::{self, Received};
 use super::preconditions::{self, Required};
 use super::receipt::{Posted, Receipt};
+use super::retries::Writer;
 use super::trace::Traced;
-use super::{Streams, extensions, headers, json, pace, parts, terms};
+use super::{Streams, extensions, headers, json, parts, terms};
 use crate::Problem;
 
 pub async fn create(streams: &Streams, asked: &Asked, body: Body) -> Result<Response, Problem> {
@@ -32,8 +33,8 @@ pub async fn create(streams: &Streams, asked: &Asked, body: Body) -> Result<Resp
     asked.caller.confirm()?;
     let client = &streams.client(asked)?;
     let uploaded_bytes = body.bytes.len();
-    let appended =
-        Traced::new(&asked.headers, &mut body, uploaded_bytes, append).make(client, &channel).await?;
+    let append = Traced::new(&asked.headers, &mut body, uploaded_bytes, append);
+    let appended = Writer::new(streams, asked, client, &channel).append(append).await?;
     let end = Receipt::of_end(&appended).headers();
     match appended.verdict() {
         Verdict::Created => {
@@ -106,14 +107,9 @@ async fn append_whole(
     let (count, uploaded_bytes) = (append.messages.len(), body.bytes.len());
     body.make_room_for(count)?;
     terms::check_not_empty(&append, uploaded_bytes != 0)?;
-    let waits_for_pace =
-        pace::is_awaited(&asked.caller, streams.has_quota(&asked.caller, asked.topic()), &append);
     let client = &streams.client(asked)?;
     let append = Traced::new(&asked.headers, body, uploaded_bytes, append);
-    Ok(match waits_for_pace {
-        true => Box::pin(pace::append(streams, &asked.caller, client, channel, append)).await?,
-        false => append.make(client, channel).await?,
-    })
+    Ok(Writer::new(streams, asked, client, channel).append(append).await?)
 }
 
 pub async fn delete(streams: &Streams, asked: &Asked) -> Result<Response, Problem> {

@@ -91,8 +91,16 @@ fn each_line_ends_as_a_post_of_its_own_would() {
         lines.push(terms);
         answer
     }));
-    let together = outcomes(&expect(207, http[1], BATCH, &[], &text(lines)).body);
-    assert_eq!(together.len(), singles.len());
+    // Each batch begins behind the line at which the one before it has stopped.
+    let mut together = Vec::new();
+    while together.len() < lines.len() {
+        let answer =
+            outcomes(&request(http[1], BATCH, &[], &text(lines[together.len()..].to_vec())).unwrap().body);
+        let (own, behind) = answer
+            .split_at(statuses(&answer).iter().position(|&it| it > 299).map_or(answer.len(), |at| at + 1));
+        assert!(statuses(behind).iter().all(|status| [400, 424].contains(status)), "{behind:?}");
+        together.extend_from_slice(own);
+    }
     for (outcome, single) in together.iter().zip(singles) {
         let seq = |offset: Option<&str>| offset.map(|offset| offset.split_once('-').unwrap().1.to_owned());
         let problem = serde_json::from_str(&single.body).unwrap_or(Value::Null);
@@ -106,7 +114,7 @@ fn each_line_ends_as_a_post_of_its_own_would() {
 }
 
 #[test]
-fn a_bad_line_is_refused_by_itself_and_a_bad_batch_as_a_whole() {
+fn a_bad_line_gets_its_own_status_and_a_bad_batch_is_refused_as_a_whole() {
     let (_cluster, http) = watched_cluster(1);
     expect(201, http[0], "PUT /v1/stream/made", &[JSON], "");
     let large = json!({ "stream": "made", "json": vec![0; 10_001] }).to_string();
@@ -134,7 +142,10 @@ fn a_bad_line_is_refused_by_itself_and_a_bad_batch_as_a_whole() {
         ),
         (r#"{"topic": "streams", "channel": "m\u0061de", "json": {"b": 1e400, "a": "é"}}"#, 204),
     ];
-    let answer = outcomes(&expect(207, http[0], BATCH, &[], &lines.map(|(text, _)| text).join("\r\n")).body);
+    // A bad line stops those behind it, so the good ones come first.
+    let mut lines = lines;
+    lines.sort_by_key(|(_, status)| (*status > 299, *status != 404));
+    let answer = outcomes(&expect(422, http[0], BATCH, &[], &lines.map(|(text, _)| text).join("\r\n")).body);
     let expected = (1..).zip(lines).filter(|(_, (_, status))| *status != 0);
     assert_eq!(
         Vec::from_iter(answer.iter().map(|it| (it["line"].clone(), it["status"].clone()))),
@@ -157,6 +168,32 @@ fn a_bad_line_is_refused_by_itself_and_a_bad_batch_as_a_whole() {
     broken.shutdown(Shutdown::Write).unwrap();
     let _ = broken.read_to_end(&mut Vec::new());
     expect(404, http[0], "GET /v1/topics/default/never", &[], "");
+}
+
+#[test]
+fn a_stream_s_lines_stop_at_its_first_failure() {
+    let (_cluster, http) = watched_cluster(1);
+    // They are refused by the node's checks, its client, the leader and the log.
+    let failures = [
+        (json!({ "json": [] }), 400),
+        (json!({ "json": "x".repeat(1 << 20) }), 413),
+        (json!({ "json": 0, "ttl": 1_000_000_000 }), 400),
+        (json!({ "json": 0, "if_none_match": "*" }), 412),
+        (json!({ "json": 0, "producer_id": "p", "producer_epoch": 0, "producer_seq": 99 }), 409),
+    ];
+    for (number, (mut failing, status)) in failures.into_iter().enumerate() {
+        let (channel, other) = (number.to_string(), json!({ "channel": "other", "json": number }));
+        failing["channel"] = channel.clone().into();
+        let later = (0..300).map(|_| json!({ "channel": channel, "json": 2 }));
+        let first = [json!({ "channel": channel, "json": 1 }), failing, other];
+        let lines = first.into_iter().chain(later).chain([json!({ "channel": channel, "closed": true })]);
+        let answer = statuses(&outcomes(&expect(422, http[0], BATCH, &[], &text(lines)).body));
+        assert_eq!(answer, [&[204, status, 204][..], &[424; 301]].concat());
+        let stored = expect(200, http[0], &format!("GET /v1/topics/default/{channel}"), &[], "");
+        assert_eq!((stored.body.as_str(), stored.header("stream-closed")), ("[1]", None));
+    }
+    let lines = format!("{}{{\n{}", text([line("a", 0)]), text([line("b", 0)]));
+    assert_eq!(statuses(&outcomes(&expect(422, http[0], BATCH, &[], &lines).body)), [200, 400, 424]);
 }
 
 #[test]
@@ -223,9 +260,11 @@ async fn rights_and_quotas_hold_for_each_line_and_refusals_of_rights_are_audited
         outcomes(&expect(status, http, &format!("{BATCH}?access_token={token}"), &[], &text(lines)).body)
     };
     assert_eq!(code(expect(401, http, BATCH, &[], &text([line("own/a", 0)]))), "UNAUTHENTICATED");
+    let reader = sign(&guarded.signer, "reader", LONG, &[on_prefix(Action::Read, "default", "own/")]);
+    assert_eq!(code(expect(403, http, &format!("{BATCH}?access_token={reader}"), &[], "{}")), "FORBIDDEN");
     let big = |channel| json!({ "channel": channel, "body": "x".repeat(6_000) });
     let lines = vec![line("other/a", 0), big("own/a"), big("own/a"), json!({ "stream": "own/a", "json": 1 })];
-    let answer = post(207, Quota { bytes_per_second: 100, ..Quota::default() }, lines);
+    let answer = post(422, Quota { bytes_per_second: 100, ..Quota::default() }, lines);
     assert_eq!(statuses(&answer), [403, 204, 429, 403]);
     assert!(answer[2]["code"] == "QUOTA_EXCEEDED" && answer[2]["retry_after"].as_u64() > Some(1));
     let client = guarded.cluster.client().await;
@@ -233,7 +272,7 @@ async fn rights_and_quotas_hold_for_each_line_and_refusals_of_rights_are_audited
     until("both refusals are in the audit log", async || {
         let log = std::fs::read_to_string(guarded.cluster.log(NodeId(1))).unwrap();
         let has =
-            |name| log.lines().any(|it| [name, "denied", "user-207"].iter().all(|word| it.contains(word)));
+            |name| log.lines().any(|it| [name, "denied", "user-422"].iter().all(|word| it.contains(word)));
         has("other/a") && has("streams")
     })
     .await;
@@ -253,7 +292,7 @@ async fn rights_and_quotas_hold_for_each_line_and_refusals_of_rights_are_audited
     let quota = Quota { messages_per_second: 20, ..Quota::default() };
     let token = sign(&guarded.signer.clone().with_quota(quota), "slow", LONG, &grants);
     let lines = text((0..1_000).map(|seq| line("own/c", seq)));
-    let answer = outcomes(&expect(207, http, &format!("{BATCH}?access_token={token}"), &[], &lines).body);
+    let answer = outcomes(&expect(422, http, &format!("{BATCH}?access_token={token}"), &[], &lines).body);
     let stored = answer.iter().take_while(|outcome| outcome["status"] == 200).count();
     assert!([429, 503].contains(&statuses(&answer)[stored]), "{}", answer[stored]);
     assert_eq!(read_all(&client, "own/c").await.len(), stored);
@@ -284,11 +323,13 @@ async fn repeats_with_producers_store_nothing_twice_through_broken_connections_a
             // Without producers a batch is made only once, and its outcomes say what may be stored.
             let body = text(seqs.clone().map(|seq| json!({ "channel": format!("{writer}"), "json": seq })));
             let answer = request(http[node % 3], BATCH, &[], &body).ok();
-            plain.extend(seqs.zip(match answer.filter(|it| it.status > 299 || it.body.ends_with("]}\n")) {
-                Some(answer) if answer.status > 299 => vec![answer.status.into(); LINES],
-                Some(answer) => statuses(&outcomes(&answer.body)),
-                None => vec![504; LINES],
-            }));
+            plain.extend(seqs.zip(
+                match answer.filter(|it| ![200, 422].contains(&it.status) || it.body.ends_with("]}\n")) {
+                    Some(answer) if ![200, 422].contains(&answer.status) => vec![answer.status.into(); LINES],
+                    Some(answer) => statuses(&outcomes(&answer.body)),
+                    None => vec![504; LINES],
+                },
+            ));
             round += 1;
         }
         (round, plain)
@@ -335,7 +376,7 @@ async fn all_batches_together_have_a_bound() {
     let (refused, taken): (Vec<_>, Vec<_>) = answers.into_iter().partition(|answer| answer.status == 503);
     assert!(!refused.is_empty() && refused.into_iter().all(|answer| code(answer) == "OVERLOADED"));
     for answer in taken {
-        assert!(statuses(&outcomes(&answer.body)).iter().all(|status| [503, 504].contains(status)));
+        assert!(statuses(&outcomes(&answer.body)).iter().all(|status| [424, 503, 504].contains(status)));
     }
     cluster.others(NodeId(1)).into_iter().for_each(|node| cluster.resume(node).unwrap());
     until("a batch is taken again", async || post().status == 200).await;

@@ -319,3 +319,21 @@ async fn a_hold_lasts_while_its_holder_slowly_takes_one_large_message() {
     let offset = text.lines().find_map(|line| line.strip_prefix("id:")).unwrap();
     call(204, node, &format!("commit&offset={offset}"));
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_holder_s_plain_reads_and_polls_have_only_whole_characters() {
+    let (cluster, http) = watched_cluster(1);
+    let client = cluster.client().await;
+    for (way, mode) in ["", "&live=long-poll"].into_iter().enumerate() {
+        let (name, path) = (way.to_string(), format!("/v1/topics/default/{way}"));
+        expect(201, http[0], &format!("PUT {path}"), &[("Content-Type", "text/plain")], "");
+        for message in [&b"a\xc3"[..], b"\xa9b\xc3"] {
+            client.send(&name[..], message).await.unwrap();
+        }
+        let (text, offset) = attach_and_read(http[0], &path, mode).await;
+        assert_eq!(text, "aéb".as_bytes());
+        expect(204, http[0], &format!("POST {path}?call=commit&offset={offset}"), &[], "");
+        client.send(&name[..], &b"\xa9"[..]).await.unwrap();
+        assert_eq!(attach_and_read(http[0], &path, mode).await.0, "ébé".as_bytes());
+    }
+}

@@ -3,9 +3,12 @@
 use std::io::{Read, Write};
 use std::net::{SocketAddr, TcpStream};
 
+use runnel_auth::{Action, Quota};
+use runnel_bench::cluster::http_addresses;
 use runnel_client::{NodeId, TopicChange};
 
-use crate::harness::web::{code, expect, watched_cluster};
+use crate::harness::guarded::{Guarded, LONG, on_prefix, sign};
+use crate::harness::web::{code, expect, request, watched_cluster};
 use crate::harness::*;
 
 const JSON: (&str, &str) = ("Content-Type", "application/json");
@@ -28,8 +31,9 @@ impl Upload {
         Upload(socket)
     }
 
-    fn send(&mut self, piece: &str) {
-        self.0.write_all(format!("{:x}\r\n{piece}\r\n", piece.len()).as_bytes()).unwrap();
+    fn send(&mut self, piece: &(impl AsRef<[u8]> + ?Sized)) {
+        let piece = piece.as_ref();
+        self.0.write_all(&[format!("{:x}\r\n", piece.len()).as_bytes(), piece, b"\r\n"].concat()).unwrap();
     }
 
     #[track_caller]
@@ -126,4 +130,64 @@ async fn a_failure_says_how_much_is_stored_and_nothing_behind_it_is() {
     until("the line is stored", async || has(2).await).await;
     cluster.stop(NodeId(1), PATIENCE).unwrap();
     upload.expect(&[" 504 ", "stream-stored: 1\r", "stopping"]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn text_is_cut_only_between_characters_and_never_joined_beyond_a_limit() {
+    let (cluster, http) = watched_cluster(1);
+    let client = cluster.client().await;
+    client.set_topic(TopicChange { max_message_bytes: Some(100), ..topic("default") }).await.unwrap();
+    let (text, mut upload) = ("明日は".repeat(2_000), Upload::begin(http[0], &[TEXT]));
+    text.as_bytes().chunks(50).for_each(|piece| upload.send(piece));
+    upload.send("");
+    upload.expect(&[" 204 "]);
+    let stored = read_all(&client, "answer").await;
+    assert_eq!(String::from_iter(stored.iter().map(|it| str::from_utf8(&it.body).unwrap())), text);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn bodies_wait_for_room_and_keep_none_while_they_are_silent() {
+    const BODIES: u64 = 80;
+    let (cluster, http) = watched_cluster(1);
+    let (client, half) = (cluster.client().await, "1".repeat(450_000));
+    let mut uploads = Vec::from_iter((0..BODIES).map(|_| Upload::begin(http[0], &[JSON])));
+    // Their unfinished lines together need more than all the room.
+    std::thread::scope(|scope| {
+        for upload in &mut uploads {
+            scope.spawn(|| ["[0,\"", &half, &half, "\"]\n"].into_iter().for_each(|piece| upload.send(piece)));
+        }
+    });
+    let last = async || client.inspect("answer").await.unwrap().last.unwrap_or_default().seq;
+    until("all lines are stored", async || last().await == 2 * BODIES).await;
+    until("a large body has room", async || {
+        let body = format!("\"{half}{half}\"");
+        request(http[0], "POST /v1/topics/default/other", &[JSON], &body).is_ok_and(|it| it.status == 204)
+    })
+    .await;
+    for mut upload in uploads {
+        upload.send("");
+        upload.expect(&[" 204 "]);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_body_counts_as_a_connection_and_joins_no_more_than_a_second_of_its_rate() {
+    let guarded =
+        Guarded::start_with(1, |options| options.http = http_addresses(&options.addresses).unwrap());
+    let (http, client) = (guarded.cluster.http(NodeId(1)).unwrap(), guarded.cluster.client().await);
+    let quota = Quota { connections: 1, messages_per_second: 20, ..Quota::default() };
+    let token = sign(
+        &guarded.signer.clone().with_quota(quota),
+        "ada",
+        LONG,
+        &[on_prefix(Action::Send, "default", "")],
+    );
+    let post = move |body: &str| request(http, &format!("{POST}&access_token={token}"), &[JSON], body);
+    // As one append, these would overdraw the quota by 50 s.
+    let upload = post.clone();
+    std::thread::spawn(move || upload(&"1\n".repeat(1_000)).is_ok());
+    until("a line is stored", async || exists(&client, "answer").await).await;
+    assert_eq!(code(post("1\n").unwrap()), "QUOTA_EXCEEDED");
+    let stored = read_all(&client, "answer").await;
+    assert!(stored.chunk_by(|a, b| a.time == b.time).all(|together| together.len() < 200));
 }

@@ -1,21 +1,22 @@
 //! Makes a batch's appends.
 //!
-//! Nearly every stream's lines are one [run](crate::streams::series) and are stored at the first try. Those of all of a client's
-//! streams are made and awaited together, and no copy is kept. Any other stream's lines are read again, and go on as a [`Series`].
+//! Each stream's lines are one [chain](crate::streams::series), and nearly all are stored at the first try. Those of all of a client's
+//! streams are made and awaited together, and no copy is kept. Any other stream's lines are read again, and go on as a series.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use futures_util::future::{join, join_all};
-use runnel_client::{Append, Appended, Bytes, Channel, Client, Outcome, Producer};
+use futures_util::future::join_all;
+use runnel_client::{Append, Appended, Bytes, Channel, Client, Outcome};
 use tokio::time::Instant;
 
 use super::line::Line;
 use crate::streams::Streams;
 use crate::streams::caller::Caller;
 use crate::streams::receipt::{Posted, Receipt};
-use crate::streams::series::{self, Series};
+use crate::streams::retries::{Writer, is_stored};
+use crate::streams::series;
 
-/// How many calls are made in one turn of a client's lock.
+/// How many calls are made in one turn of a client's lock, unless a chain goes on.
 const TURN_CALLS: usize = 256;
 
 pub struct Stream {
@@ -23,9 +24,8 @@ pub struct Stream {
     pub has_quota: bool,
     /// The index of its client.
     pub range: usize,
-    /// The producer of its latest line, once it has a line.
-    pub last: Option<Option<Producer>>,
-    pub is_one_run: bool,
+    /// Whether one of its lines has failed the checks.
+    pub is_stopped: bool,
 }
 
 /// A line that has passed the checks.
@@ -55,35 +55,29 @@ pub struct Calls<'a> {
 
 /// Each with its index among the outcomes.
 type Receipts = Vec<(usize, Receipt)>;
-/// By their stream: lines, and the outcomes of their first tries if they have had any.
+/// By their stream: lines, and the outcomes of their first tries.
 type Unsettled<'a> = BTreeMap<usize, (Vec<Place<'a>>, Vec<Outcome<Appended>>)>;
 
 impl<'a> Calls<'a> {
-    pub async fn make(&self, Group { client, mut lines }: Group<'a>) -> [Receipts; 2] {
-        let mut of_several_runs = Unsettled::new();
-        for (place, _) in lines.extract_if(.., |(place, _)| !self.streams[place.stream].is_one_run) {
-            of_several_runs.entry(place.stream).or_default().0.push(place);
-        }
-        join(self.make_together(&client, lines), self.settle(&client, of_several_runs)).await.into()
-    }
-
-    async fn make_together(&self, client: &Client, lines: Vec<(Place<'a>, Box<Append>)>) -> Receipts {
+    pub async fn make(&self, Group { client, mut lines }: Group<'a>) -> Receipts {
+        lines.sort_by_key(|(place, _)| place.stream);
         let places = Vec::from_iter(lines.iter().map(|(place, _)| *place));
         let (mut lines, mut under_way) = (lines.into_iter(), Vec::new());
-        while lines.len() > 0 {
+        while let left @ [_, ..] = lines.as_slice() {
+            let last = left[left.len().min(TURN_CALLS) - 1].0.stream;
+            let count = left.partition_point(|(place, _)| place.stream <= last);
             if !under_way.is_empty() {
                 tokio::task::yield_now().await;
             }
             let with_channel =
                 |(place, append): (Place, _)| (self.streams[place.stream].channel.clone(), append);
-            under_way
-                .push(client.try_append_all(lines.by_ref().take(TURN_CALLS).map(with_channel).collect()));
+            under_way.push(client.try_append_all(lines.by_ref().take(count).map(with_channel).collect()));
         }
         let mut outcomes = Vec::with_capacity(places.len());
         for appends in under_way {
             outcomes.extend(appends.await);
         }
-        let failed = places.iter().zip(&outcomes).filter(|(_, outcome)| !series::is_stored(outcome));
+        let failed = places.iter().zip(&outcomes).filter(|(_, outcome)| !is_stored(outcome));
         let troubled = BTreeSet::from_iter(failed.map(|(place, _)| place.stream));
         let (mut receipts, mut unsettled) = (Vec::with_capacity(places.len()), Unsettled::new());
         for (place, outcome) in places.into_iter().zip(outcomes) {
@@ -95,7 +89,7 @@ impl<'a> Calls<'a> {
                 receipts.push((place.outcome, Receipt::new(place.posted, outcome.map_err(Into::into))));
             }
         }
-        receipts.extend(self.settle(client, unsettled).await);
+        receipts.extend(self.settle(&client, unsettled).await);
         receipts
     }
 
@@ -119,17 +113,13 @@ impl<'a> Calls<'a> {
             appends.push(read.expect("the line has been read before").0);
             tokio::task::coop::consume_budget().await;
         }
-        let series =
-            Series { streams: self.server, caller: self.caller, client, channel, has_quota: *has_quota };
+        let (streams, caller, has_quota) = (self.server, self.caller, *has_quota);
+        let writer = Writer { streams, caller, client, channel, has_quota, has_parts: false };
         let (mut places, mut receipts) = (places.into_iter(), Vec::with_capacity(appends.len()));
         let take = |outcome| {
             receipts.extend(places.next().map(|it| (it.outcome, Receipt::new(it.posted, outcome))));
         };
-        if first_tries.is_empty() {
-            series.append(&appends, take).await;
-        } else {
-            series.settle(&appends, first_tries, self.deadline, take).await;
-        }
+        series::append(writer, &appends, first_tries, self.deadline, take).await;
         receipts
     }
 }

@@ -2,7 +2,8 @@
 //!
 //! 1. The whole body is received and checked, and room is made for all that it will take. A failure up to here has no effect.
 //! 2. The lines are [appended](calls), each stream's in their order and all streams at once.
-//! 3. The answer has an outcome for each line, which is what a POST of that line alone would have got.
+//! 3. The answer has an outcome for each line, which is what a POST of that line alone would have got. But a stream's lines stop at
+//!    its first failure, and all lines stop at one whose stream cannot be told.
 
 mod calls;
 mod line;
@@ -46,6 +47,8 @@ struct Batch<'a> {
     streams: Vec<Stream>,
     /// By the index of the client.
     groups: BTreeMap<usize, Group<'a>>,
+    /// Whether a line has failed that may have been any stream's.
+    is_stopped: bool,
 }
 
 /// It has a task of its own, which goes on if the caller hangs up. So its room is taken for as long as its calls keep its body.
@@ -61,6 +64,7 @@ async fn receive_and_append(streams: &Streams, asked: &Asked, body: Body) -> Res
     }
     preconditions::allow_only(&asked.headers, &[])?;
     asked.check_batch_head()?;
+    asked.check_sends_anywhere()?;
     let began = Instant::now();
     let mut body =
         streams.batches.receive(asked.caller.subject_id(), &asked.headers, body, MAX_BYTES).await?;
@@ -74,7 +78,7 @@ async fn receive_and_append(streams: &Streams, asked: &Asked, body: Body) -> Res
         Calls { server: streams, caller: &asked.caller, body: &bytes, streams: &batch.streams, deadline };
     let receipts = join_all(batch.groups.into_values().map(|group| calls.make(group))).await;
     let stored = Instant::now();
-    for (index, receipt) in receipts.into_iter().flatten().flatten() {
+    for (index, receipt) in receipts.into_iter().flatten() {
         batch.outcomes[index].1 = Some(receipt);
     }
     let (status, text) = answer(&batch.outcomes);
@@ -108,9 +112,7 @@ impl<'a> Batch<'a> {
         let (mut batch, mut known) = (Batch::default(), HashMap::with_capacity(count));
         batch.outcomes.reserve_exact(count);
         for (number, text) in json::lines(json::text(bytes)) {
-            let refusal = match Line::parse(bytes, text)
-                .and_then(|line| batch.add(streams, asked, &mut known, line, text))
-            {
+            let refusal = match batch.add(streams, asked, &mut known, bytes, text) {
                 Ok(0) => None,
                 Ok(more_items) => body.make_room_for(more_items).map(|()| None)?,
                 Err(problem) => Some(problem.into()),
@@ -127,10 +129,11 @@ impl<'a> Batch<'a> {
         streams: &Streams,
         asked: &Asked,
         known: &mut HashMap<(Bytes, Bytes), usize>,
-        line: Line,
+        bytes: &'a Bytes,
         text: &'a [u8],
     ) -> Result<usize, Problem> {
-        let (topic, name) = line.target()?;
+        let line = Line::parse(bytes, text).inspect_err(|_| self.is_stopped = true)?;
+        let (topic, name) = line.target().inspect_err(|_| self.is_stopped = true)?;
         asked::check_names(topic.as_bytes(), name.as_bytes())?;
         let stream = match known.entry((line.keep(topic), line.keep(name))) {
             Entry::Occupied(known) => *known.get(),
@@ -140,18 +143,22 @@ impl<'a> Batch<'a> {
                 let hash = name::hash(topic, name);
                 let range = streams.clients.range_of(hash);
                 if let btree_map::Entry::Vacant(group) = self.groups.entry(range) {
-                    group.insert(Group { client: streams.clients.for_hash(hash)?, lines: Vec::new() });
+                    group.insert(Group {
+                        client: streams.clients.for_hash(hash).inspect_err(|_| self.is_stopped = true)?,
+                        lines: Vec::new(),
+                    });
                 }
                 let has_quota = streams.has_quota(&asked.caller, topic);
-                self.streams.push(Stream { channel, has_quota, range, last: None, is_one_run: true });
+                self.streams.push(Stream { channel, has_quota, range, is_stopped: false });
                 *unknown.insert(self.streams.len() - 1)
             }
         };
-        let (append, posted) = line.append(name)?;
+        let Stream { range, is_stopped, .. } = &mut self.streams[stream];
+        let (append, posted) = line.append(name).inspect_err(|_| *is_stopped = true)?;
+        if self.is_stopped || *is_stopped {
+            return Err(series::behind_failure());
+        }
         let items: usize = append.messages.iter().map(|message| 1 + message.headers.len()).sum();
-        let Stream { range, last, is_one_run, .. } = &mut self.streams[stream];
-        *is_one_run &= last.as_ref().is_none_or(|last| series::may_follow_at_once(last, &append.producer));
-        *last = Some(append.producer.clone());
         let group = self.groups.get_mut(range).expect("it was made with the stream");
         group.lines.push((Place { text, posted, outcome: self.outcomes.len(), stream }, append.into()));
         Ok(items.saturating_sub(1))
@@ -192,5 +199,6 @@ fn answer(outcomes: &[(usize, Option<Receipt>)]) -> (StatusCode, Vec<u8>) {
         text.write_all(b"\n]}\n")
     };
     write().expect("a vector takes anything");
-    (if failed == 0 { StatusCode::OK } else { StatusCode::MULTI_STATUS }, text)
+    // No stock client or proxy takes this for a success, or repeats the request because of it.
+    (if failed == 0 { StatusCode::OK } else { StatusCode::UNPROCESSABLE_ENTITY }, text)
 }

@@ -16,7 +16,6 @@ use crate::streams::asked::Asked;
 use crate::streams::chunk::Chunk;
 use crate::streams::live::{self, Live, STEP_BYTES, Source, Step};
 use crate::streams::offset::{Bookmark, Offset};
-use crate::streams::seam::Owed;
 
 /// In milliseconds. A follow keeps its lease to the end of its wait, also if the reader has gone.
 const WAIT: u32 = 10_000;
@@ -83,7 +82,7 @@ async fn respond(
     if let Some(live) = live {
         return live.respond(asked, first, reader).await;
     }
-    let (body, offset) = first.answer(&Owed::of(live::offset(asked)?));
+    let (body, offset) = first.answer(live::offset(asked)?, (&reader.client, &reader.channel)).await?;
     Ok(first.chunk.response(body, &offset))
 }
 

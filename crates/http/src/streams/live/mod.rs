@@ -47,15 +47,8 @@ impl Live {
             Some("long-poll") => false,
             Some(_) => return Err(Problem::bad_request("`live` must be long-poll or sse")),
         };
-        let (cursor, caller) = (Cursor::after(asked.parameter("cursor")?), asked.caller.clone());
-        let counted = match caller.payer() {
-            Some(payer) => streams.config.vitals.ledger().admit_live_read(&payer, asked.topic())?,
-            None => None,
-        };
-        asked.exchange.keep(caller.subject_id(), move || {
-            caller.confirm()?;
-            counted.as_ref().map_or(Ok(()), |read| read.confirm())
-        })?;
+        let cursor = Cursor::after(asked.parameter("cursor")?);
+        streams.keep_open(asked)?;
         Ok(Some(Live { is_sse, cursor, awaits_creation }))
     }
 

@@ -12,7 +12,7 @@ use super::step::{Source, Step};
 use crate::Problem;
 use crate::streams::asked::Asked;
 use crate::streams::headers;
-use crate::streams::seam::{Owed, has_seams};
+use crate::streams::seam::has_seams;
 
 /// Well within what proxies wait for an answer.
 const WAIT: Duration = Duration::from_secs(15);
@@ -40,7 +40,7 @@ pub async fn respond(
     }
     asked.caller.confirm()?;
 
-    let (body, offset) = step.answer(&Owed::of(super::offset(asked)?));
+    let (body, offset) = step.answer(super::offset(asked)?, source.origin()).await?;
     let (chunk, mut progress) = (&step.chunk, step.chunk.progress(&offset));
     progress.extend((!chunk.is_last()).then(|| (headers::CURSOR, cursor.now().into())));
     if chunk.messages.is_empty() && (body.is_empty() || !has_seams(chunk)) {

@@ -7,7 +7,7 @@ use serde_json::{Map, Value};
 
 use crate::Problem;
 use crate::streams::chunk::Chunk;
-use crate::streams::seam::Owed;
+use crate::streams::seam::{self, Owed};
 
 /// The most that a live read asks for at once, so about the most that a reader holds who has stopped reading.
 pub const STEP_BYTES: u32 = 64 << 10;
@@ -43,10 +43,18 @@ impl Step {
         }
     }
 
-    /// The body and the next offset of an answer that is no event.
-    pub fn answer(&self, owed: &Owed) -> (Bytes, String) {
+    /// The body and the next offset of an answer that is no event. `from` is the request's offset.
+    pub async fn answer(
+        &self,
+        from: Option<&str>,
+        (client, channel): (&Client, &Channel),
+    ) -> Result<(Bytes, String), Problem> {
+        let owed = match self.is_for_holder && from.and_then(seam::position_of) != Some(self.chunk.after) {
+            true => Box::pin(Owed::at_start_of(&self.chunk, client, channel)).await?,
+            false => Owed::of(from),
+        };
         let body = self.body.get_or_init(|| self.chunk.body()).clone();
-        owed.settle(&self.chunk, body, &self.offset, self.is_for_holder)
+        Ok(owed.settle(&self.chunk, body, &self.offset))
     }
 }
 

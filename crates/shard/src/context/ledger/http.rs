@@ -110,6 +110,12 @@ impl Shared<Ledger> {
             .any(|it| terms.limit(it).is_some())
     }
 
+    /// How many messages, and how many bytes, the subject may write in a second.
+    pub fn write_rates(&self, payer: &Payer, topic: &[u8]) -> [Option<u64>; 2] {
+        let terms = terms(&self.lock(), payer, topic);
+        [Resource::Messages, Resource::Bytes].map(|it| terms.limit(it).map(|limit| limit.amount))
+    }
+
     /// Gives `None` if no quota applies.
     pub fn admit_live_read(&self, payer: &Payer, topic: &[u8]) -> Result<Option<LiveRead>, Error> {
         let mut ledger = self.lock();
