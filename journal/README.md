@@ -435,3 +435,8 @@ When you add an entry, add one line for it to the list where it belongs.
 - [4342](4342-where-the-time-goes-when-a-zone-is-lost.md) Where the time goes when a zone is lost, and each of the peak's targets beside its measurement.
 - [4440](4440-the-last-check.md) The last check: large messages slowed another subject, two reads begin early, and the examples and data of earlier releases still work.
 - [4490](4490-the-round-beside-its-targets.md) The open bugs, each target of the round beside its measurement, why CI had failed, and what was not done.
+- [4690](4690-a-query-saw-its-client-s-later-calls.md) A query saw its client's later calls.
+- [4691](4691-one-task-s-look-freed-another-s-sends.md) One task's look at a refusal freed another's sends.
+- [4692](4692-commands-committed-a-pipe-s-buffer.md) Commands committed a pipe's buffer.
+- [4695](4695-a-batch-hid-failed-lines.md) A batch hid its failed lines, and stored behind them.
+- [4697](4697-a-streaming-body-was-no-ordinary-writer.md) A streaming body was no ordinary writer.

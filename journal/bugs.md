@@ -874,3 +874,19 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [3013](3013-the-last-check-of-the-bug-round.md) The last check of the promises after the fixes.
 - [3420](3420-a-time-has-come-when-most-clocks-have-reached-it.md) A time has come when most members' clocks have reached it.
 - [3421](3421-a-gap-destroys-nothing.md) A gap that no monotonic clock has measured destroys nothing.
+- [4690](4690-a-query-saw-its-client-s-later-calls.md) A query saw its client's later calls.
+- [4691](4691-one-task-s-look-freed-another-s-sends.md) One task's look at a refusal freed another's sends.
+- [4692](4692-commands-committed-a-pipe-s-buffer.md) Commands committed a pipe's buffer.
+- [4693](4693-consume-ended-as-refused-after-a-commit.md) `consume` ended as refused after it had committed.
+- [4694](4694-the-tail-command-followed-any-generation.md) `runnel tail` followed any generation.
+- [4695](4695-a-batch-hid-failed-lines.md) A batch hid its failed lines, and stored behind them.
+- [4696](4696-text-was-cut-inside-characters.md) Text was cut inside characters.
+- [4697](4697-a-streaming-body-was-no-ordinary-writer.md) A streaming body was no ordinary writer.
+- [4698](4698-one-subject-filled-the-room-for-batches.md) One subject filled the room for batches.
+- [4699](4699-a-damaged-cache-stopped-go-clients.md) A damaged cache stopped every Go client.
+- [4700](4700-the-manual-s-npm-command-failed.md) The manual's npm command failed.
+- [4701](4701-a-reader-waited-two-timeouts.md) A reader waited two timeouts, and a step still does.
+- [4702](4702-a-busy-inbox-bore-its-thread-s-overload.md) A busy inbox bore its thread's overload.
+- [4703](4703-an-open-was-given-up-behind-a-backlog.md) An `Open` was given up behind a backlog.
+- [4704](4704-an-upload-in-a-failover-lost-holds.md) An upload in a failover lost its client's holds.
+- [4705](4705-the-retrying-fetch-never-ended.md) The retrying fetch never ended behind a refused append.
