@@ -887,6 +887,17 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [4700](4700-the-manual-s-npm-command-failed.md) The manual's npm command failed.
 - [4701](4701-a-reader-waited-two-timeouts.md) A reader waited two timeouts, and a step still does.
 - [4702](4702-a-busy-inbox-bore-its-thread-s-overload.md) A busy inbox bore its thread's overload.
-- [4703](4703-an-open-was-given-up-behind-a-backlog.md) An `Open` was given up behind a backlog.
-- [4704](4704-an-upload-in-a-failover-lost-holds.md) An upload in a failover lost its client's holds.
 - [4705](4705-the-retrying-fetch-never-ended.md) The retrying fetch never ended behind a refused append.
+- [4500](4500-the-proxy-waited-for-the-end.md) A test's proxy waited for a connection to end.
+- [4501](4501-a-reckoning-lowered-the-latest-bound.md) A reckoning lowered the latest bound on the time.
+- [4502](4502-a-page-copied-all-unsaved-records.md) Each page of a listing copied all unsaved records.
+- [4503](4503-overlapping-pools-copied-a-backlog.md) Overlapping pools each copied the backlog.
+- [4504](4504-short-reads-waited-behind-replays.md) Short reads waited behind long replays.
+- [4505](4505-a-voter-far-behind-passed-for-ready.md) A voter that was far behind passed for ready.
+- [4506](4506-status-was-healthy-beside-lost-messages.md) Status was healthy beside lost messages.
+- [4507](4507-a-failed-transfer-demanded-unpacked-room.md) A failed transfer demanded room for unpacked messages, for good.
+- [4508](4508-a-quiet-log-outgrew-its-work.md) A quiet log grew faster than its work said.
+- [4509](4509-four-seeds-failed-for-the-judge-or-the-simulator.md) Four seeds failed for the judge or the simulator.
+- [4510](4510-a-backup-revived-expired-channels.md) A quiet shard's backup revived channels that had expired.
+- [4511](4511-an-upload-in-a-failover-lost-its-holds.md) An upload during a failover lost its client's holds.
+- [4512](4512-a-backlog-kept-a-shard-from-opening.md) A backlog kept a client from opening a shard.

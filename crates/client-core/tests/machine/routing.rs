@@ -129,6 +129,17 @@ fn an_open_that_is_never_answered_is_taken_elsewhere() {
 }
 
 #[test]
+fn an_open_whose_answer_takes_longer_than_the_first_patience_succeeds_at_a_later_attempt() {
+    let mut stage = Stage::new(config());
+    stage.send("a");
+    stage.wait(3_000);
+    assert_eq!(stage.requests(), ["node 1: open", "node 1: open"]);
+    stage.wait(5_000);
+    stage.opened(1, 1, SESSION);
+    assert_eq!(stage.requests(), ["node 1: #1 send a"]);
+}
+
+#[test]
 fn an_offered_description_is_asked_of_one_node_and_of_another_if_that_fails() {
     let (mut stage, _) = Stage::holding(config());
     stage.tell(1, event::Kind::Newest(1));
@@ -142,16 +153,4 @@ fn an_offered_description_is_asked_of_one_node_and_of_another_if_that_fails() {
     stage.tell(3, event::Kind::Cluster(wire::Cluster { version: 2, ..crate::stage::cluster() }));
     stage.wait(1_000);
     assert_eq!(stage.requests(), NOTHING);
-}
-
-#[test]
-fn an_open_that_has_been_given_up_is_awaited_for_longer_the_next_time() {
-    let (mut stage, _) = Stage::holding(config());
-    stage.tell(3, event::Kind::Route(route(2, 3)));
-    stage.wait(3_000);
-    stage.requests();
-    stage.wait(5_999);
-    assert_eq!(stage.requests(), NOTHING);
-    stage.wait(1);
-    assert_eq!(stage.requests().len(), 1);
 }
