@@ -883,6 +883,20 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [4567](4567-a-restore-lost-what-its-plan-had-not-named.md) With `--accept-data-loss`, files that vanished after the plan became damaged messages in silence.
 - [4568](4568-replaced-machines-went-on-serving.md) After a restore onto other addresses, the old machines came back and acknowledged messages.
 - [4569](4569-a-quiet-shard-s-backup-had-what-had-expired.md) A backup went by a shard's last entry, and so revived channels that had expired since.
+- [4690](4690-a-query-saw-its-client-s-later-calls.md) A query saw its client's later calls.
+- [4691](4691-one-task-s-look-freed-another-s-sends.md) One task's look at a refusal freed another's sends.
+- [4692](4692-commands-committed-a-pipe-s-buffer.md) Commands committed a pipe's buffer.
+- [4693](4693-consume-ended-as-refused-after-a-commit.md) `consume` ended as refused after it had committed.
+- [4694](4694-the-tail-command-followed-any-generation.md) `runnel tail` followed any generation.
+- [4695](4695-a-batch-hid-failed-lines.md) A batch hid its failed lines, and stored behind them.
+- [4696](4696-text-was-cut-inside-characters.md) Text was cut inside characters.
+- [4697](4697-a-streaming-body-was-no-ordinary-writer.md) A streaming body was no ordinary writer.
+- [4698](4698-one-subject-filled-the-room-for-batches.md) One subject filled the room for batches.
+- [4699](4699-a-damaged-cache-stopped-go-clients.md) A damaged cache stopped every Go client.
+- [4700](4700-the-manual-s-npm-command-failed.md) The manual's npm command failed.
+- [4701](4701-a-reader-waited-two-timeouts.md) A reader waited two timeouts, and a step still does.
+- [4702](4702-a-busy-inbox-bore-its-thread-s-overload.md) A busy inbox bore its thread's overload.
+- [4705](4705-the-retrying-fetch-never-ended.md) The retrying fetch never ended behind a refused append.
 - [4500](4500-the-proxy-waited-for-the-end.md) A test's proxy waited for a connection to end.
 - [4501](4501-a-reckoning-lowered-the-latest-bound.md) A reckoning lowered the latest bound on the time.
 - [4502](4502-a-page-copied-all-unsaved-records.md) Each page of a listing copied all unsaved records.
