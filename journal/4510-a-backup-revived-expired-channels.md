@@ -8,6 +8,6 @@
 
 **Cost.** One more entry in each shard for each backup.
 
-**Tests.** `a_quiet_shard_logs_the_time_before_it_counts_as_prepared`, and the case `a-quiet-shard-s-backup-revives-an-erased-channel`.
+**Tests.** `a_quiet_shard_logs_the_time_before_it_counts_as_prepared`, `a_quiet_shard_s_backup_lacks_what_has_expired_since_its_last_entry`, and the case `a-quiet-shard-s-backup-revives-an-erased-channel`.
 
 **Left.** A backup of stopped folders is as of each shard's last entry.

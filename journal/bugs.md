@@ -882,7 +882,6 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [4566](4566-releases-did-not-see-each-other-s-backups.md) An undone upgrade's backup passed for the newest, and `34fe1255` restored past later backups and erasures.
 - [4567](4567-a-restore-lost-what-its-plan-had-not-named.md) With `--accept-data-loss`, files that vanished after the plan became damaged messages in silence.
 - [4568](4568-replaced-machines-went-on-serving.md) After a restore onto other addresses, the old machines came back and acknowledged messages.
-- [4569](4569-a-quiet-shard-s-backup-had-what-had-expired.md) A backup went by a shard's last entry, and so revived channels that had expired since.
 - [4690](4690-a-query-saw-its-client-s-later-calls.md) A query saw its client's later calls.
 - [4691](4691-one-task-s-look-freed-another-s-sends.md) One task's look at a refusal freed another's sends.
 - [4692](4692-commands-committed-a-pipe-s-buffer.md) Commands committed a pipe's buffer.
