@@ -18,6 +18,8 @@ import runnel
 from runnel.turns import Fail, FeedEvent, Turn, Turns
 
 EVENT = rb'"type":"ended"'
+# A deletion's point of no return.
+CLOSING = rb'{"type":"deleted"}'
 SHARED_FIELDS = ("id", "parent", "status", "attempt", "usage", "created_at", "started_at", "ended_at")
 
 
@@ -212,10 +214,11 @@ async def test_a_message_that_gets_in_during_a_deletion_is_reported(
     turns: Turns, store: Store, gate: Gate
 ) -> None:
     await turns.send("c", "?", id="early")
-    gate.before(rb'"type":"deleted"', lambda: turns.send("c", "?", id="late"))
+    gate.before(CLOSING, lambda: turns.send("c", "?", id="late"))
     await gate.turns.delete("c")
     assert [it["id"] for it in await store.gets(2)] == ["early", "late"]
-    assert (await store.gets(2, "deleted"))[-1]["seq"] >= store.of_type("ended")[-1]["seq"]
+    [deletion] = await store.gets(1, "deleted")
+    assert deletion["seq"] >= store.of_type("ended")[-1]["seq"] and await turns.read("c") == []
 
 
 async def test_another_group_of_the_conversations_keeps_no_deletion_from_its_end(
@@ -392,7 +395,7 @@ async def test_no_turn_is_answered_between_a_deletion_s_event_and_the_deletion(
 DELETE = rb"\x2a\x01c\x92\x01"
 
 
-async def test_a_message_that_gets_in_last_is_reported_beside_another_group(
+async def test_a_message_that_comes_last_begins_another_conversation_beside_another_group(
     client: runnel.Client, topic: str, turns: Turns, store: Store, gate: Gate
 ) -> None:
     await client.admin.set_topic(topic, add_groups=["archive"])
@@ -400,7 +403,8 @@ async def test_a_message_that_gets_in_last_is_reported_beside_another_group(
     gate.before(DELETE, lambda: turns.send("c", "?", id="late"))
     await gate.turns.delete("c")
     await until(lambda: is_consumed(client, topic))
-    assert [it["id"] for it in store.of_type("ended")] == ["early", "late"]
+    assert [it["id"] for it in store.of_type("ended")] == ["early"]
+    assert [it["id"] for it in await turns.read("c")] == ["late"]
 
 
 @pytest.mark.parametrize("life", ["same", "next"])

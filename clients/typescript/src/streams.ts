@@ -142,6 +142,8 @@ export function append(
     part: 0,
     hasMoreParts: false,
     expectedLife: 0n,
+    removes: new Uint8Array(),
+    notAfter: 0n,
     effects: undefined,
     form: formOf(options),
     order: short("an order", order, 0),

@@ -59,7 +59,7 @@ pub enum Operation {
         /// Even if it has unread messages.
         force: bool,
     },
-    /// An unforced delete that is refused with `WRONG_POSITION` if the channel exists and ends elsewhere.
+    /// A forced delete that is refused with `WRONG_POSITION` if the channel exists and ends elsewhere.
     DeleteIfEndsAt(Channel, Position),
     /// Lists a page of one shard's channels.
     List {
@@ -271,7 +271,7 @@ impl Operation {
                 (channel, Kind::Delete(wire::Delete { force, expected_last: None }))
             }
             Operation::DeleteIfEndsAt(channel, last) => {
-                (channel, Kind::Delete(wire::Delete { force: false, expected_last: Some(last) }))
+                (channel, Kind::Delete(wire::Delete { force: true, expected_last: Some(last) }))
             }
             Operation::List { shard, topic, prefix, after, unread_by } => {
                 return list(shard, topic, prefix, after, unread_by);

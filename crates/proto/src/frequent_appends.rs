@@ -41,6 +41,8 @@ impl<'a> PlainAppend<'a> {
             expected_generation: None,
             effects: None,
             expected_life: 0,
+            removes,
+            not_after: 0,
         } = &**append
         else {
             return None;
@@ -50,7 +52,13 @@ impl<'a> PlainAppend<'a> {
             + message::encoded_len_repeated(2, messages)
             + message::encoded_len(3, form)
             + producer.map_or(0, |producer| nested_len(producer_len(producer)));
-        order.is_empty().then_some(PlainAppend { mode, messages, form, producer, length })
+        (order.is_empty() && removes.is_empty()).then_some(PlainAppend {
+            mode,
+            messages,
+            form,
+            producer,
+            length,
+        })
     }
 
     /// Puts it as a field of its call.

@@ -41,6 +41,9 @@ pub const MAX_PARTS: u32 = 1 << 10;
 pub const MAX_PRODUCERS: usize = 1_024;
 /// A producer is remembered for at least so many milliseconds after its last append.
 pub const PRODUCER_PATIENCE: u64 = 600_000;
+/// The most that the messages of an append may have together, if `Append.removes` is to give it a delete's room.
+pub const MAX_REMOVAL_BYTES: usize = 16 << 10;
+
 /// The producer that has headroom above the limits on what is unread, while its epoch is its own session's loan's token.
 pub const LOAN_PRODUCER: &[u8] = b"loan";
 /// [`LOAN_PRODUCER`] is held to twice a limit on unread messages, plus this many, once it has added this many itself.

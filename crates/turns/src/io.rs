@@ -92,6 +92,11 @@ pub fn refused(code: Code, why: impl Into<String>) -> Failure {
     Failure::Refused(Error::new(code, why.into()))
 }
 
+/// For a failure that comes after a call has had an effect.
+pub fn unknown(failure: Failure) -> Failure {
+    Failure::Unknown(failure.error().clone())
+}
+
 /// Makes a failure with one of these codes into `None`.
 pub fn unless<T>(codes: &[Code], outcome: Outcome<T>) -> Outcome<Option<T>> {
     match outcome {

@@ -3,6 +3,7 @@
 //! Nothing that an application wrote is decoded, so its numbers keep their digits, and half of a surrogate pair,
 //! which a model's token can be, stays an escape.
 
+use std::borrow::Cow;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
@@ -165,6 +166,30 @@ impl Object {
     pub fn finish(self) -> String {
         self.0 + "}"
     }
+}
+
+/// Readers of lines in Node and Python also split at the first three, and Node decodes bad bytes to the last.
+const UNSAFE_IN_LINES: [(&str, &str); 4] =
+    [("\u{85}", r"\u0085"), ("\u{2028}", r"\u2028"), ("\u{2029}", r"\u2029"), ("\u{fffd}", r"\ufffd")];
+
+/// Makes valid JSON into one line of JSON Lines, without its line break. Whatever writes such lines must call this.
+pub fn to_line(json: String) -> String {
+    let blanks = [("\n", " "), ("\r", " ")];
+    let replace = |line: String, (it, by)| if line.contains(it) { line.replace(it, by) } else { line };
+    UNSAFE_IN_LINES.into_iter().chain(blanks).fold(json, replace)
+}
+
+/// Undoes the escapes of [`to_line`], so that no value is larger than it was when it was stored.
+pub fn from_line(line: &str) -> Cow<'_, str> {
+    let (mut undone, mut copied, mut at) = (String::new(), 0, 0);
+    while let Some(escape) = line.get(at..).and_then(|rest| rest.find('\\')).map(|found| at + found) {
+        at = escape + 2;
+        if let Some((character, by)) = UNSAFE_IN_LINES.iter().find(|(_, by)| line[escape..].starts_with(by)) {
+            undone.extend([&line[copied..escape], character]);
+            (copied, at) = (escape + by.len(), escape + by.len());
+        }
+    }
+    if copied == 0 { line.into() } else { (undone + &line[copied..]).into() }
 }
 
 pub fn encode(value: impl Serialize) -> String {

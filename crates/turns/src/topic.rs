@@ -9,11 +9,12 @@ use runnel_client_core::{Channel, Failure, Operation, Outcome};
 use runnel_proto::limits::{MAX_MESSAGE_BYTES, MAX_NAME_BYTES};
 use runnel_proto::name::{DEFAULT, MAX_CONVERSATION_BYTES, TURNS_INDEX};
 use runnel_proto::wire::{Cluster, TopicChange};
-use runnel_proto::{Code, NEVER, Position};
+use runnel_proto::{Code, NEVER};
 use serde::Deserialize;
 
 use crate::conversation::Shared;
 use crate::conversation::memory::Memory;
+use crate::feed::follower::Progress;
 use crate::io::{Io, refused, unless};
 use crate::server::draft::Draft;
 use crate::server::metrics::Metrics;
@@ -38,8 +39,8 @@ pub struct Registry {
     pub keep: BTreeMap<String, Option<u64>>,
     /// The outboxes that are being emptied, by topic and number, and whether each has got more since it was last read.
     pub outboxes: BTreeMap<(String, u64), bool>,
-    /// By a feed's channel and group, how far a follower has given events that it has not committed.
-    pub followed: BTreeMap<(String, String, String), Position>,
+    /// By topic and group, what a follower whose call has ended still owes.
+    pub followers: BTreeMap<(String, String), Progress>,
     /// By topic.
     metrics: BTreeMap<String, Metrics>,
 }

@@ -29,7 +29,7 @@ export interface ImportOptions {
   onProgress?: (counts: Imported) => void;
 }
 
-/** Each is a line of JSON, or the object that it would have. */
+/** Each is a line of JSON, as text or as its bytes, or the object that it would have. */
 export type Lines = Iterable<string | object> | AsyncIterable<string | object>;
 
 export async function* exportLines(link: Link, options: ExportOptions): AsyncGenerator<string, void> {
@@ -39,10 +39,13 @@ export async function* exportLines(link: Link, options: ExportOptions): AsyncGen
 }
 
 function textOf(line: string | object): string {
-  if (ArrayBuffer.isView(line)) throw new TypeError("it is bytes; read a file by its `readLines()`");
-  const text = typeof line === "string" ? line.replace(/\n$/, "") : encode(line);
+  // `readLines()` has put this in the place of each byte that is not UTF-8. An export escapes it.
+  if (typeof line === "string" && line.includes("\ufffd"))
+    throw new TypeError("it is not in UTF-8; save the file as UTF-8, and write any U+FFFD as \\ufffd");
+  const given = line instanceof Uint8Array ? new TextDecoder("utf-8", { fatal: true }).decode(line) : line;
+  const text = typeof given === "string" ? given.replace(/\n$/, "") : encode(given);
   if (text.includes("\n")) throw new TypeError("it has a line break");
-  // Node decodes bytes that are not UTF-8 to U+FFFD, and this is how a file in UTF-16 then begins.
+  // A file in UTF-16 without a byte-order mark may be valid UTF-8.
   if (text.includes("\0")) throw new TypeError("it is not in UTF-8; save the file as UTF-8");
   if (/\p{Surrogate}/u.test(text))
     throw new TypeError("it has half of a surrogate pair, which needs its escape");

@@ -676,6 +676,8 @@ export interface Append {
   expectedGeneration?: bigint | undefined;
   effects: Effects | undefined;
   expectedLife: bigint;
+  removes: Uint8Array;
+  notAfter: bigint;
 }
 
 export const Append_Mode = { ANY: "ANY", EXISTING: "EXISTING", NEW: "NEW" } as const;
@@ -5002,6 +5004,8 @@ function createBaseAppend(): Append {
     expectedGeneration: undefined,
     effects: undefined,
     expectedLife: 0n,
+    removes: new Uint8Array(0),
+    notAfter: 0n,
   };
 }
 
@@ -5048,6 +5052,15 @@ export const Append: MessageFns<Append> = {
         throw new globalThis.Error("value provided for field message.expectedLife of type uint64 too large");
       }
       writer.uint32(248).uint64(message.expectedLife);
+    }
+    if (message.removes.length !== 0) {
+      writer.uint32(258).bytes(message.removes);
+    }
+    if (message.notAfter !== 0n) {
+      if (BigInt.asUintN(64, message.notAfter) !== message.notAfter) {
+        throw new globalThis.Error("value provided for field message.notAfter of type uint64 too large");
+      }
+      writer.uint32(264).uint64(message.notAfter);
     }
     return writer;
   },
@@ -5159,6 +5172,22 @@ export const Append: MessageFns<Append> = {
             }
 
             message.expectedLife = reader.uint64() as bigint;
+            continue;
+          }
+          case 32: {
+            if (tag !== 258) {
+              break;
+            }
+
+            message.removes = reader.bytes();
+            continue;
+          }
+          case 33: {
+            if (tag !== 264) {
+              break;
+            }
+
+            message.notAfter = reader.uint64() as bigint;
             continue;
           }
         }

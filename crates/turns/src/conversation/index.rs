@@ -27,6 +27,7 @@ use runnel_proto::{Code, Position};
 use serde::{Deserialize, Serialize};
 
 use super::removal::delete_channel;
+use super::transfer::fence::TOMBSTONES;
 use super::writes::MAX_RACES;
 use super::{Conversation, GONE, Want, memory};
 use crate::io::{outgoing, refused, unless};
@@ -409,7 +410,8 @@ async fn compact(topic: &Topic, folder: &str, mut found_gone: BTreeSet<String>) 
 pub async fn compact_all(topic: Topic) -> Outcome<u64> {
     let began = topic.io.inspect(topic.channel(TURNS_INDEX)).await.map(|info| info.time);
     let folder_of = |channel: ChannelInfo| {
-        Some(str::from_utf8(&channel.name).ok()?.strip_suffix(TURNS_INDEX)?.to_owned())
+        let folder = str::from_utf8(&channel.name).ok()?.strip_suffix(TURNS_INDEX)?;
+        (!folder.starts_with(TOMBSTONES)).then(|| folder.to_owned())
     };
     let (topic, folders) = (&topic, topic.io.pick_channels(&topic.name, "", false, folder_of).await?);
     let work = folders.into_iter().map(|folder| async move { drop_absent_names(topic, &folder).await });

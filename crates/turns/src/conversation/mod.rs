@@ -14,6 +14,7 @@ pub mod writes;
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, Weak};
+use std::time::Duration;
 
 use futures_util::future::BoxFuture;
 pub use load::Want;
@@ -24,6 +25,7 @@ use runnel_proto::wire::{Append, Appended, Follow, Followed, follow};
 use runnel_proto::{Code, Position};
 use view::Standing;
 
+use crate::feed::deletion;
 use crate::gaps::Gaps;
 use crate::io::{Tail, unless};
 use crate::json::Fields;
@@ -33,6 +35,9 @@ use crate::watched::lock;
 
 /// The refusals which say that what was being read has been deleted, has expired, or has been undone by a restore.
 pub const GONE: &[Code] = &[Code::NoSuchChannel, Code::NotHeld];
+
+/// A write to a conversation that is being deleted is refused with `CHANNEL_CLOSED` after this long at most.
+const DELETION_PATIENCE: Duration = Duration::from_secs(5);
 
 /// The turns that one conversation's watchers have loaded and not yet passed on, of which they keep one copy.
 /// A turn is shared only if it equals what a watcher has read itself, so nothing here can be stale.
@@ -87,7 +92,27 @@ impl Conversation {
         self.topic.channel(&self.name)
     }
 
+    /// An append that meets a deletion comes after it, and is judged by what is there then.
     pub async fn append(&self, append: Append) -> Outcome<Appended> {
+        let io = &self.topic.io;
+        let patience = DELETION_PATIENCE.min(io.deadline().saturating_duration_since(io.now()).mul_f32(0.8));
+        let given_up_at = io.now() + patience;
+        loop {
+            match self.append_at_once(append.clone()).await {
+                Err(failure) if failure.code() == Code::ChannelClosed && io.now() < given_up_at => {
+                    match Box::pin(deletion::outlast(&self.topic, &self.name, false)).await {
+                        Ok(true) => {}
+                        Ok(false) => return Err(failure),
+                        // A token that may only send leaves it to a worker.
+                        Err(_) => io.sleep(deletion::POLL).await,
+                    }
+                }
+                outcome => return outcome,
+            }
+        }
+    }
+
+    pub async fn append_at_once(&self, append: Append) -> Outcome<Appended> {
         let expected_generation = append.expected_generation.or(Some(self.generation));
         self.topic.io.append(self.channel(), Append { expected_generation, ..append }).await
     }

@@ -1,7 +1,10 @@
 //! Deleting conversations, and trimming their old turns.
+//!
+//! Each has one point of no return: a trim's record, a channel's deletion, or [with a feed](crate::feed::deletion) its
+//! closing. Whatever could be refused is proved before it, and any failure after it is an unknown outcome.
 
 use futures_util::future::try_join_all;
-use runnel_client_core::{Channel, Failure, Operation, Outcome};
+use runnel_client_core::{Channel, Operation, Outcome};
 use runnel_proto::name::TURNS_INDEX;
 use runnel_proto::wire::append::Mode;
 use runnel_proto::wire::{Append, ChannelInfo, Effects, Message};
@@ -11,7 +14,8 @@ use super::index::{self, AT_ONCE, check_folder};
 use super::load::SHORT_PAGE_BYTES;
 use super::{Conversation, GONE, Want};
 use crate::feed::Feed;
-use crate::io::{outgoing, refused, unless};
+use crate::feed::deletion::Condition;
+use crate::io::{outgoing, refused, unknown, unless};
 use crate::json::Object;
 use crate::topic::{Topic, check_conversation};
 use crate::transcript::{Checkpoint, Cutoff, Cuts, Hashes, Transcript};
@@ -23,17 +27,32 @@ pub(super) async fn delete_channel(topic: &Topic, channel: Channel) -> Outcome<(
     unless(&[Code::NoSuchChannel], topic.io.call(Operation::Delete { channel, force: true }).await).map(drop)
 }
 
-pub(super) async fn delete_conversation(topic: &Topic, name: &str) -> Outcome<()> {
+/// Is refused unless the client may delete the channels whose names start so. No channel ends at the position that it names.
+async fn prove_right(topic: &Topic, topic_name: &str, prefix: &str) -> Outcome<()> {
+    let channel = Channel::new(prefix.to_owned()).in_topic(topic_name.to_owned());
+    let trial = topic.io.call(Operation::DeleteIfEndsAt(channel, Position::default()));
+    unless(&[Code::NoSuchChannel, Code::WrongPosition], trial.await).map(drop)
+}
+
+/// With `end`, it is refused with `WRONG_POSITION` if the conversation ends elsewhere.
+pub(super) async fn delete_conversation(topic: &Topic, name: &str, end: Option<Position>) -> Outcome<()> {
+    let plainly = async || match end {
+        Some(end) => {
+            let deletion = topic.io.call(Operation::DeleteIfEndsAt(topic.channel(name), end));
+            unless(&[Code::NoSuchChannel], deletion.await).map(drop)
+        }
+        None => delete_channel(topic, topic.channel(name)).await,
+    };
     if Feed::of(topic).await?.is_none() {
-        if unless(&[Code::BadRequest], delete_channel(topic, topic.channel(name)).await)?.is_some() {
+        if unless(&[Code::BadRequest], plainly().await)?.is_some() {
             return Ok(());
         }
         // The broker may know of a feed that this client has yet to hear of.
         topic.io.cluster(Operation::Describe).await?;
     }
     match Feed::of(topic).await? {
-        Some(feed) => feed.delete(name, true).await.map(drop),
-        None => delete_channel(topic, topic.channel(name)).await,
+        Some(feed) => feed.delete(name, end.map_or(Condition::None, Condition::EndsAt)).await.map(drop),
+        None => plainly().await,
     }
 }
 
@@ -51,9 +70,12 @@ pub async fn delete(topic: Topic, name: String) -> Outcome<()> {
     // The outputs are listed first, so that those of a new conversation with this name are spared.
     let mut outputs = topic.io.channels(&topic.outputs, &format!("{name}/"), false).await?;
     outputs.retain(|output| Topic::parse_output(&output.name).is_some_and(|(owner, _)| owner == name));
-    delete_conversation(&topic, &name).await?;
-    delete_listed(&topic, &topic.outputs, &outputs).await?;
-    index::unlist(&topic, &name).await.map_err(|failure| Failure::Unknown(failure.error().clone()))
+    if !outputs.is_empty() {
+        prove_right(&topic, &topic.outputs, &format!("{name}/")).await?;
+    }
+    delete_conversation(&topic, &name, None).await?;
+    delete_listed(&topic, &topic.outputs, &outputs).await.map_err(unknown)?;
+    index::unlist(&topic, &name).await.map_err(unknown)
 }
 
 /// Asks every shard, and so does not depend on an index. Counts the conversations.
@@ -66,15 +88,27 @@ pub async fn delete_all(topic: Topic, folder: String) -> Outcome<usize> {
     let channels = topic.io.channels(&topic.name, &folder, false).await?;
     let (indexes, conversations): (Vec<_>, Vec<_>) =
         channels.into_iter().partition(|channel| channel.name.ends_with(TURNS_INDEX.as_bytes()));
-    for some in conversations.chunks(AT_ONCE) {
-        let names = Vec::from_iter(some.iter().map(|info| String::from_utf8_lossy(&info.name)));
-        try_join_all(Vec::from_iter(names.iter().map(|name| delete_conversation(&topic, name)))).await?;
+    if !outputs.is_empty() {
+        prove_right(&topic, &topic.outputs, &folder).await?;
     }
-    delete_listed(&topic, &topic.outputs, &outputs).await?;
-    delete_listed(&topic, &topic.name, &indexes).await?;
-    // A conversation that has begun meanwhile has just lost its entry.
-    unless(&[Code::Forbidden, Code::DiskFull], index::rebuild(topic, folder).await)
-        .map_err(|failure| Failure::Unknown(failure.error().clone()))?;
+    if !(conversations.is_empty() && indexes.is_empty()) {
+        prove_right(&topic, &topic.name, &folder).await?;
+    }
+    if let Some(feed) = Feed::of(&topic).await?.filter(|_| !conversations.is_empty()) {
+        feed.for_removal(&folder).prove(&folder).await?;
+    }
+    let deletions = async {
+        for some in conversations.chunks(AT_ONCE) {
+            let names = Vec::from_iter(some.iter().map(|info| String::from_utf8_lossy(&info.name)));
+            try_join_all(Vec::from_iter(names.iter().map(|name| delete_conversation(&topic, name, None))))
+                .await?;
+        }
+        delete_listed(&topic, &topic.outputs, &outputs).await?;
+        delete_listed(&topic, &topic.name, &indexes).await?;
+        // A conversation that has begun meanwhile has just lost its entry.
+        unless(&[Code::Forbidden, Code::DiskFull], index::rebuild(topic.clone(), folder).await)
+    };
+    deletions.await.map_err(unknown)?;
     Ok(conversations.len())
 }
 
@@ -127,6 +161,9 @@ impl Conversation {
                 past.position.seq < cut.through
             });
             self.begin_at(past.await?.cut()).await?;
+        } else if let Some(feed) = Feed::of(&self.topic).await? {
+            // This may be the repeat of a trim that has failed before its event.
+            feed.for_removal(&self.name).report_trim(self, self.committed()).await?;
         }
         Ok(Trimmed { turns: cuts.best().map_or(0, |cut| cut.turns), falls_short: cuts.falls_short() })
     }
@@ -138,8 +175,12 @@ impl Conversation {
             start.summary.title = self.given_title().await?;
         }
         start.behind = Some(self.transcript.position.seq);
-        if let Some(feed) = Feed::of(&self.topic).await? {
-            feed.report_trim(self, start.as_trim(0).oldest()).await?;
+        let feed = Feed::of(&self.topic).await?.map(|feed| feed.for_removal(&self.name));
+        let through = Position::new(self.transcript.position.life, start.as_trim(0).oldest() - 1);
+        if let Some(feed) = &feed {
+            feed.prove(&self.name).await?;
+            // These turns have ended whatever becomes of the trim, which hides them from the next worker.
+            feed.report(self, self.committed(), 0).await?;
         }
         let bytes = self.topic.max_record_bytes().await?;
         for record in start.split_queue(bytes) {
@@ -147,7 +188,9 @@ impl Conversation {
         }
         let dropped = start.shrink_to(bytes);
         self.archive_ids_before(start.first(), dropped).await?;
-        self.append_for_trim(start.to_record("trim"), start.first() - 1).await.map(drop)
+        self.append_for_trim(start.to_record("trim"), start.first() - 1).await?;
+        let Some(feed) = feed else { return Ok(()) };
+        feed.report_removal("trimmed", &self.name, through).await.map_err(unknown)
     }
 
     /// Has `apply` take the records from the conversation's start, until it says no or they end.

@@ -33,7 +33,7 @@ const ROOM_POLL: Duration = Duration::from_millis(20);
 /// A repeated reply is recognised while its turn is among this many of the latest.
 const REPLIED_TURNS: u64 = 8;
 /// For a record that ends the oldest unfinished turn, whichever that is by then.
-const WAKE_ANY: Wake = Wake { through: u64::MAX, also: 0, keeps_failures: false };
+pub const WAKE_ANY: Wake = Wake { through: u64::MAX, also: 0, keeps_failures: false };
 
 #[derive(Clone, Copy, PartialEq, Deserialize)]
 #[serde(rename_all = "snake_case")]

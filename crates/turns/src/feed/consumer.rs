@@ -4,17 +4,15 @@
 //! are they committed. No loan is ever failed: a host that gives up ends the call, and the events are lent again.
 //!
 //! A follower's arrays have the lines of an [export](crate::conversation::transfer::follow) instead, as strings. Its
-//! batch may take several pulls. A standby may refuse one line for ever, and then its batch is never committed. So before
-//! each repeat, a follower gives the events that have come since, once. No commit relies on that.
+//! batch may take several pulls.
 //!
 //! An empty array follows each commit, and each second without a batch. A host can stop there, and repeats nothing.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures_util::future::{OptionFuture, join_all};
-use futures_util::{FutureExt, StreamExt, stream};
+use futures_util::FutureExt;
+use futures_util::future::join_all;
 use runnel_client_core::{
     ANY_GENERATION, Channel, Failure, HoldOperation, Instant, Operation, Outcome, Pool,
 };
@@ -22,13 +20,13 @@ use runnel_proto::wire::{Cluster, Follow, Followed, follow};
 use runnel_proto::{Code, Position};
 use serde::Deserialize;
 
+use super::follower::Follower;
 use super::{CHANNELS, find, name_of};
-use crate::conversation::transfer::follow::{self as standby, Follower};
 use crate::io::{Event, Io, Loan, Member, race, refused};
-use crate::json::{Fields, encode};
+use crate::json::{Fields, to_line};
 use crate::request::Control;
 use crate::topic::{Topic, check_label};
-use crate::watched::{Watched, lock};
+use crate::watched::Watched;
 
 /// Another member gets the channels of one that is frozen for this long. A slow sink keeps them.
 const DEADLINE: Duration = Duration::from_secs(30);
@@ -39,9 +37,6 @@ const PATIENCE: Duration = Duration::from_secs(5);
 const BACKLOG_LINGER: Duration = Duration::from_millis(50);
 /// A batch has about so much of each channel at most, which is 800 events.
 const PAGE_BYTES: u32 = 256 << 10;
-/// A follower reads so many conversations at once, and gives their lines in arrays of about this size at most.
-const FOLLOWED_AT_ONCE: usize = 256;
-const FOLLOWED_BYTES: usize = 16 << 20;
 
 #[derive(Deserialize)]
 pub struct Consume {
@@ -56,7 +51,6 @@ pub struct Consume {
 struct Consumer {
     io: Io,
     feed: String,
-    group: String,
     member: Member,
     loans: Vec<Loan>,
     extended_at: Instant,
@@ -76,11 +70,11 @@ pub async fn consume(topic: Topic, call: u64, control: Watched<Control>, request
     // A loan only says whose channel it is. With a longer turn it would be pushed the whole backlog for each batch.
     let pool = Pool::new().in_topic(feed.clone()).for_group(group.clone()).room(CHANNELS).turn(1);
     let member = io.join(pool.deadline(DEADLINE), None);
-    let mut consumer =
-        Consumer { io: io.clone(), feed, group, member, loans: Vec::new(), extended_at: io.now() };
+    let mut consumer = Consumer { io: io.clone(), feed, member, loans: Vec::new(), extended_at: io.now() };
     let pulled = || control.until(|it| std::mem::take(&mut it.is_pulled).then_some(()));
     let linger = Duration::from_millis(linger.into());
-    let (mut due, mut next_linger, mut follower) = (None, linger, follows.then(|| Follower::new(io.now())));
+    let (mut due, mut next_linger, mut follower) =
+        (None, linger, follows.then(|| Follower::new(&topic, &group)));
     loop {
         consumer.keeping_loans(pulled()).await;
         let heartbeat = io.now() + HEARTBEAT;
@@ -96,87 +90,42 @@ pub async fn consume(topic: Topic, call: u64, control: Watched<Control>, request
                 io.emit(Event::Pulled { call, data });
                 pulled()
             };
-            if let Some(follower) = &mut follower {
-                let later = consumer.read(|loan| consumer.followed_to(loan, &topic)).await?;
-                consumer.note_followed(&later, &topic);
-                consumer.keeping_loans(give_changes(&topic, follower, &events_of(&later), give)).await?;
-            }
-            let mut pages = consumer.read(|loan| Some(loan.held.committed)).await?;
-            let events = events_of(&pages);
-            if let Some(follower) = &mut follower {
-                consumer.note_followed(&pages, &topic);
-                let failed = consumer.keeping_loans(give_changes(&topic, follower, &events, give)).await?;
-                consumer.forget_followed(&topic);
-                let has_failed =
-                    |event: &str| standby::conversation_in(event).is_some_and(|name| failed.contains(&name));
-                for page in pages.iter_mut().filter(|_| !failed.is_empty()) {
-                    page.take_if(|page| events_in(page).any(has_failed));
+            let pages = consumer.read(follower.as_ref()).await?;
+            let ends = if let Some(follower) = &mut follower {
+                for (loan, page) in consumer.loans.iter().zip(&pages) {
+                    follower.take(&loan.name, page.as_deref());
                 }
+                consumer.keeping_loans(follower.pay(give)).await?;
+                follower.settled(consumer.loans.iter().map(|loan| &*loan.name))
             } else {
-                consumer.keeping_loans(give(format!("[{}]", events.join(",")))).await;
-            }
-            next_linger = if pages.iter().flatten().any(|page| last_of(page) < page.end) {
+                let events = pages.iter().flatten().flat_map(|page| events_in(page));
+                consumer
+                    .keeping_loans(give(to_line(format!("[{}]", Vec::from_iter(events).join(",")))))
+                    .await;
+                Vec::from_iter(pages.iter().map(|page| last_of(page.as_ref()?)))
+            };
+            next_linger = if pages.iter().flatten().any(|page| Some(page.next_after()) < page.end) {
                 linger.min(BACKLOG_LINGER)
             } else if pages.iter().any(Option::is_none) {
                 linger.max(HEARTBEAT)
+            } else if ends.contains(&None) {
+                // A channel that is held up is lent again at once.
+                linger.max(BACKLOG_LINGER)
             } else {
                 linger
             };
-            let ends = Vec::from_iter(pages.into_iter().map(|page| last_of(&*page?)));
             consumer.commit(ends).await;
         }
         io.emit(Event::Pulled { call, data: "[]".into() });
     }
 }
 
-/// Gives the names of the conversations that could not be read. Their events must come again.
-async fn give_changes<Giving: Future<Output = ()>>(
-    topic: &Topic,
-    follower: &mut Follower,
-    events: &[&str],
-    give: impl Fn(String) -> Giving,
-) -> Outcome<BTreeSet<String>> {
-    if events.is_empty() {
-        return Ok(BTreeSet::new());
-    }
-    let reads =
-        follower.changed(events, topic.io.now()).into_iter().map(|(name, (given, removals))| async move {
-            (standby::changes(topic, &name, given, &removals).await, name)
-        });
-    let mut reads = stream::iter(reads).buffer_unordered(FOLLOWED_AT_ONCE);
-    let (mut lines, mut bytes, mut failed) = (Vec::new(), 0, BTreeSet::new());
-    while let Some((changes, name)) = reads.next().await {
-        match changes {
-            Ok((more, given)) => {
-                bytes += more.iter().map(String::len).sum::<usize>();
-                lines.extend(more.into_iter().map(|line| line + "\n"));
-                follower.note(name, given);
-            }
-            Err(failure) if failure.code() == Code::Forbidden => return Err(failure),
-            Err(failure) => {
-                tracing::warn!("could not read the conversation {name:?}: {failure}");
-                failed.insert(name);
-            }
-        }
-        if bytes >= FOLLOWED_BYTES {
-            bytes = 0;
-            give(encode(std::mem::take(&mut lines))).await;
-        }
-    }
-    give(encode(lines)).await;
-    Ok(failed)
-}
-
 fn last_of(page: &Followed) -> Option<Position> {
     page.messages.last()?.position
 }
 
-fn events_of(pages: &[Option<Box<Followed>>]) -> Vec<&str> {
-    pages.iter().flatten().flat_map(|page| events_in(page)).collect()
-}
-
 /// Anybody who may send can store anything, and that must not stall a sink.
-fn events_in(page: &Followed) -> impl Iterator<Item = &str> {
+pub(super) fn events_in(page: &Followed) -> impl Iterator<Item = &str> {
     page.messages.iter().filter_map(|message| {
         let body = str::from_utf8(&message.body).ok();
         let event = body.filter(|body| Fields::of(body).get::<&str>("key").is_some());
@@ -217,59 +166,32 @@ impl Consumer {
         Ok(())
     }
 
-    fn key_of(&self, loan: &Loan) -> (String, String, String) {
-        (self.feed.clone(), loan.name.clone(), self.group.clone())
-    }
-
-    /// The last event of a loan's channel that has been given since a batch failed, if one has.
-    fn followed_to(&self, loan: &Loan, topic: &Topic) -> Option<Position> {
-        lock(&topic.registry).followed.get(&self.key_of(loan)).copied().filter(|&it| it > loan.held.committed)
-    }
-
-    /// Call before giving these pages, since a host that fails ends the call.
-    fn note_followed(&self, pages: &[Option<Box<Followed>>], topic: &Topic) {
-        let followed = &mut lock(&topic.registry).followed;
-        for (loan, page) in self.loans.iter().zip(pages) {
-            if let Some(end) = page.as_deref().and_then(last_of) {
-                followed.entry(self.key_of(loan)).and_modify(|it| *it = end.max(*it)).or_insert(end);
-            }
-        }
-    }
-
-    fn forget_followed(&self, topic: &Topic) {
-        let followed = &mut lock(&topic.registry).followed;
-        self.loans.iter().for_each(|loan| _ = followed.remove(&self.key_of(loan)));
-    }
-
-    /// Gives a page for each loan that has a position to read `after`, unless its shard is in trouble. That channel is
-    /// lent again after the batch.
-    async fn read(&self, after: impl Fn(&Loan) -> Option<Position>) -> Outcome<Vec<Option<Box<Followed>>>> {
+    /// Gives a page for each loan, unless its shard is in trouble. That channel is lent again after the batch.
+    async fn read(&self, follower: Option<&Follower>) -> Outcome<Vec<Option<Box<Followed>>>> {
         let io = self.io.ending_by(self.io.now() + PATIENCE);
         let reads = self.loans.iter().map(|loan| {
             let channel = Channel::new(loan.name.clone()).in_topic(self.feed.clone());
-            let start = Some(follow::Start::After(after(loan)?));
-            // The loan has just given any position that a commit relies on, so no restore can have undone it.
-            let generation = Some(ANY_GENERATION);
-            Some(io.follow(channel, Follow { start, generation, max_bytes: PAGE_BYTES, ..Follow::default() }))
+            let read = follower.and_then(|it| it.read_to(&loan.name)).filter(|it| it.0 > loan.held.committed);
+            // The loan has just given its position, so no restore can have undone that.
+            let (after, generation) = read.unwrap_or((loan.held.committed, ANY_GENERATION));
+            let (start, generation) = (Some(follow::Start::After(after)), Some(generation));
+            io.follow(channel, Follow { start, generation, max_bytes: PAGE_BYTES, ..Follow::default() })
         });
-        let pages =
-            join_all(reads.map(OptionFuture::from)).await.into_iter().map(|page| match page.transpose() {
-                Err(failure) if failure.code() != Code::Forbidden => {
-                    tracing::warn!("could not read a channel of the topic {}: {failure}", self.feed);
-                    Ok(None)
-                }
-                page => page,
-            });
+        let pages = join_all(reads).await.into_iter().map(|page| match page {
+            Err(failure) if failure.code() != Code::Forbidden => {
+                tracing::warn!("could not read a channel of the topic {}: {failure}", self.feed);
+                Ok(None)
+            }
+            page => page.map(Some),
+        });
         pages.collect()
     }
 
     /// Gives all loans back. The events of a commit that fails come again.
     async fn commit(&mut self, ends: Vec<Option<Position>>) {
-        let commits = self
-            .loans
-            .iter()
-            .zip(ends)
-            .filter_map(|(loan, end)| Some(loan.call(HoldOperation::Commit(end?))));
+        let commits = self.loans.iter().zip(ends).filter_map(|(loan, end)| {
+            Some(loan.call(HoldOperation::Commit(end.filter(|&it| it > loan.held.committed)?)))
+        });
         self.io.within(PATIENCE, join_all(commits)).await;
         self.loans.clear();
     }

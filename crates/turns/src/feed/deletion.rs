@@ -1,181 +1,225 @@
-//! Deletes a conversation without losing an event.
+//! Deletes a conversation whole or not at all, without losing an event.
 //!
-//! 1. It takes a lease, which displaces the worker. Nobody else commits from then on.
-//! 2. It records an `end` for each unfinished turn, so the records decide how a turn has ended, here as everywhere.
-//! 3. It reports the turns and the deletion, since nobody could do that after a crash that followed the deletion.
-//! 4. It commits for every group, and deletes on condition that the conversation still ends where its event says. If the
-//!    broker refuses that, it begins again. So the last call is safe however late it comes.
+//! 1. The deleter proves that the feed takes its events, and that the unreported records can be read. That changes nothing.
+//! 2. **The point of no return** is one append, which needs `admin`. It adds a `deleted` record and closes the channel, so
+//!    the records are final, and every later write is refused. A failure from here on is an unknown outcome.
+//! 3. Anybody may [`finish`]: report the turns, of which the unfinished ones count as stopped, report the deletion, and
+//!    delete the channel. All who do that at once write the same events.
+//!
+//! The `deleted` record is unread, so a worker is lent the conversation, and finishes for a deleter that has died. So does
+//! a writer that meets the closed channel, and so does another deleter.
 
 use std::time::Duration;
 
-use runnel_client_core::{Channel, Failure, HoldOperation, LeaseOperation, Operation, Outcome, Reply};
+use runnel_client_core::{Failure, Operation, Outcome};
 use runnel_proto::name::DEFAULT;
 use runnel_proto::wire::append::Mode;
-use runnel_proto::wire::{Append, Effects, Held};
-use runnel_proto::{Code, Position, Token};
+use runnel_proto::wire::{Append, ChannelInfo, Effects, Form, effects};
+use runnel_proto::{Code, Position};
 
 use super::Feed;
-use crate::conversation::{Conversation, Want};
-use crate::gaps::Since;
-use crate::io::{Io, outgoing, refused, unless};
-use crate::server::draft::Ending;
+use crate::conversation::writes::WAKE_ANY;
+use crate::conversation::{Conversation, GONE, Want, index};
+use crate::io::{outgoing, unknown, unless};
+use crate::json::Object;
+use crate::patience::Patience;
 use crate::server::outputs;
 use crate::topic::{Topic, check_conversation};
-use crate::transcript::Status;
 
-/// If the deleter dies, workers get the conversation back after this long.
-const LEASE: Duration = Duration::from_secs(10);
-/// These say that somebody else has written to the conversation, has taken it or has deleted it.
-const RACES: &[Code] =
-    &[Code::Unread, Code::WrongPosition, Code::Displaced, Code::HoldLost, Code::NoSuchChannel, Code::NotHeld];
-/// A deletion is refused once other records have got in first this often.
-const MAX_ROUNDS: u32 = 100;
-const ENDS_AT_ONCE: usize = 1_000;
+/// Others leave a deletion to its deleter for this long, and look this often whether it has ended.
+const GRACE: Duration = Duration::from_secs(1);
+pub const POLL: Duration = Duration::from_millis(20);
 
 /// Says whether it has deleted the channel. It leaves that to the caller if there is no feed, or the name is no conversation's.
 pub async fn delete(topic: &Topic, name: &str, force: bool) -> Outcome<bool> {
-    match Feed::of(topic).await? {
-        Some(feed) if check_conversation(name).is_ok() => feed
-            .delete(name, force)
-            .await?
-            .then_some(true)
-            .ok_or(Failure::Refused(Code::NoSuchChannel.into())),
-        _ => Ok(false),
-    }
+    let Some(feed) = Feed::of(topic).await?.filter(|_| check_conversation(name).is_ok()) else {
+        return Ok(false);
+    };
+    let condition = if force { Condition::None } else { Condition::AllCommitted };
+    feed.delete(name, condition).await?.then_some(true).ok_or(Failure::Refused(Code::NoSuchChannel.into()))
+}
+
+/// What a conversation must be like at its deletion's point of no return.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Condition {
+    None,
+    /// Otherwise the deletion is refused with `UNREAD`.
+    AllCommitted,
+    /// Otherwise the deletion is refused with `WRONG_POSITION`.
+    EndsAt(Position),
+}
+
+pub fn is_closed(info: &ChannelInfo) -> bool {
+    info.form.as_ref().is_some_and(|form| form.closed)
 }
 
 impl Feed {
-    /// Says whether there was a conversation. Without `force`, one with uncommitted records is refused.
-    pub async fn delete(&self, name: &str, force: bool) -> Outcome<bool> {
-        let (io, channel) = (&self.topic.io, self.topic.channel(name));
-        for _ in 0..MAX_ROUNDS {
-            let info = io.inspect(channel.clone()).await?;
-            let round = if info.last.is_none() {
+    /// Says whether there was a conversation.
+    pub async fn delete(&self, name: &str, condition: Condition) -> Outcome<bool> {
+        let (feed, topic) = (self.clone().for_removal(name), &self.topic);
+        let (io, channel) = (topic.io.ending_by(topic.io.deadline()), topic.channel(name));
+        let life = loop {
+            let info = Patience::new(&io).repeat(|| io.inspect(channel.clone())).await?;
+            let outcome = match info.last {
                 // A name can be suspended before its first message.
-                let deleted = io.call(Operation::DeleteIfEndsAt(channel.clone(), Position::default())).await;
-                unless(&[Code::NoSuchChannel], deleted).map(|deleted| deleted.is_some())
-            } else if force || info.groups.iter().all(|group| group.unread == 0) {
-                self.delete_under_lease(name, force).await.map(|()| true)
-            } else {
-                return Err(Failure::Refused(Code::Unread.into()));
+                None => io
+                    .call(Operation::DeleteIfEndsAt(channel.clone(), Position::default()))
+                    .await
+                    .map(|_| None),
+                Some(last) => feed.close(name, &info, last, condition).await.map(|()| Some(last.life)),
             };
-            if let Some(was_there) = unless(RACES, round)? {
-                return Ok(was_there);
+            match outcome {
+                Ok(Some(life)) => break life,
+                Ok(None) => return Ok(true),
+                Err(Failure::Refused(error)) if error.code() == Code::NoSuchChannel => {
+                    return Ok(info.last.is_some());
+                }
+                Err(Failure::Refused(error))
+                    if matches!(error.code(), Code::WrongPosition | Code::NotHeld)
+                        && !matches!(condition, Condition::EndsAt(_)) => {}
+                Err(failure) => return Err(failure),
             }
-        }
-        let why = format!("other records keep getting into the conversation {name:?}; try again");
-        Err(refused(Code::Overloaded, why))
+        };
+        Patience::new(&io).repeat(|| finish(topic, Some(&feed), name, life)).await.map_err(unknown)?;
+        Ok(true)
     }
 
-    async fn delete_under_lease(&self, name: &str, force: bool) -> Outcome<()> {
-        let (io, channel) = (&self.topic.io, self.topic.channel(name));
-        let deletion = async |held: Held| {
-            let info = io.inspect(channel.clone()).await?;
-            let mut last = info.last.ok_or(Failure::Refused(Code::NoSuchChannel.into()))?;
-            if held.committed != Some(last) {
-                force.then_some(()).ok_or(Failure::Refused(Code::Unread.into()))?;
-                last = self.end_and_report(name).await?;
+    /// Takes a deletion through its point of no return.
+    async fn close(
+        &self,
+        name: &str,
+        info: &ChannelInfo,
+        last: Position,
+        condition: Condition,
+    ) -> Outcome<()> {
+        let has_unread = info.groups.iter().any(|group| group.unread > 0);
+        let expected_last = match condition {
+            Condition::AllCommitted if has_unread && !is_closed(info) => {
+                return Err(Failure::Refused(Code::Unread.into()));
             }
-            self.report_removal("deleted", name, last).await?;
-            // It is refused if the lease has ended while the feed was slow.
-            commit(io, &channel, &held, last).await?;
-            for group in info.groups.into_iter().filter(|group| force && group.name != DEFAULT) {
-                let channel = channel.clone().for_group(group.name);
-                with_lease(io, &channel, async |held| commit(io, &channel, &held, last).await).await?;
+            Condition::AllCommitted => Some(last),
+            Condition::EndsAt(end) if end != last => {
+                return Err(Failure::Refused(Code::WrongPosition.into()));
             }
-            io.call(Operation::DeleteIfEndsAt(channel.clone(), last)).await.map(drop)
+            Condition::EndsAt(end) => Some(end),
+            Condition::None => None,
         };
-        with_lease(io, &channel, deletion).await
-    }
-
-    /// Gives the last position.
-    async fn end_and_report(&self, name: &str) -> Outcome<Position> {
-        let loaded = Conversation::loaded(&self.topic, name, Want::Last(0)).await;
-        let mut conversation = match unless(&[Code::BadRequest, Code::Damaged], loaded)? {
-            Some(conversation) => conversation,
-            None => unreported_part(&self.topic, name).await?,
+        self.prove(name).await?;
+        if has_unread {
+            unreported(&self.topic, name, info).await?;
+        }
+        // A trim needs `admin`, even if it takes no record.
+        let trim_through = Some(Position::new(last.life, 0));
+        let append = Append {
+            mode: Mode::Existing.into(),
+            messages: vec![outgoing(Object::of_type("deleted"))],
+            form: Some(Form { closed: true, ..Form::default() }),
+            effects: Some(Effects { group: Some(effects::Group::Wake(WAKE_ANY)), trim_through }),
+            expected_last,
+            expected_life: last.life,
+            expected_generation: Some(info.generation),
+            removes: name.to_owned().into(),
+            ..Append::default()
         };
-        if conversation.transcript.position.life == 0 {
-            return Err(Failure::Refused(Code::NoSuchChannel.into()));
-        }
-        while conversation.transcript.current().is_some() {
-            end_some_turns(&mut conversation).await?;
-        }
-        self.report(&conversation, conversation.committed(), 0).await?;
-        Ok(conversation.transcript.position)
+        unless(&[Code::ChannelClosed], self.topic.io.append(self.topic.channel(name), append).await).map(drop)
     }
 }
 
-/// Of a conversation that cannot be read whole. A turn is reported before it is committed, so the uncommitted records have all
-/// that is owed, but for the messages that an operator has skipped. If those records are damaged too, it fails.
-async fn unreported_part(topic: &Topic, name: &str) -> Outcome<Conversation> {
+/// For whoever has met a closed conversation. Returns once that has gone, or says no if it is not being deleted.
+pub async fn outlast(topic: &Topic, name: &str, is_worker: bool) -> Outcome<bool> {
     let info = topic.io.inspect(topic.channel(name)).await?;
-    let last = info.last.ok_or(Failure::Refused(Code::NoSuchChannel.into()))?;
+    let Some(last) = info.last.filter(|_| is_closed(&info)) else { return Ok(true) };
+    let end =
+        Conversation::loaded_after(topic, name, &info, Position::new(last.life, last.seq.saturating_sub(1)));
+    let Some(end) = unless(GONE, end.await)? else { return Ok(true) };
+    if !end.transcript.ends_with_deletion() {
+        return Ok(false);
+    }
+    let given_up_at = topic.io.now() + GRACE;
+    while topic.io.now() < given_up_at {
+        topic.io.sleep(POLL).await;
+        if !has_life(topic, name, last.life).await? {
+            return Ok(true);
+        }
+    }
+    let feed =
+        Feed::of(topic).await?.map(|it| if is_worker { it.for_worker() } else { it }.for_removal(name));
+    finish(topic, feed.as_ref(), name, last.life).await?;
+    // The next compaction makes up for this.
+    _ = index::unlist(topic, name).await;
+    Ok(true)
+}
+
+async fn has_life(topic: &Topic, name: &str, life: u64) -> Outcome<bool> {
+    Ok(topic.io.inspect(topic.channel(name)).await?.last.is_some_and(|last| last.life == life))
+}
+
+/// Reports and deletes a life of a conversation that has been closed, unless somebody else has.
+async fn finish(topic: &Topic, feed: Option<&Feed>, name: &str, life: u64) -> Outcome<()> {
+    let (io, channel) = (&topic.io, topic.channel(name));
+    let (mut conversation, last) = loop {
+        let info = io.inspect(channel.clone()).await?;
+        let Some(last) = info.last.filter(|last| last.life == life) else { return Ok(()) };
+        let loaded = unless(GONE, unreported(topic, name, &info).await)?;
+        if let Some(conversation) = loaded.filter(|it| it.transcript.position == last) {
+            break (conversation, last);
+        }
+    };
+    let mut output = None;
+    if let Some(epoch) = conversation.transcript.output {
+        let form = Some(Form { closed: true, ..Form::default() });
+        let close = Append {
+            mode: Mode::Existing.into(),
+            form,
+            removes: name.to_owned().into(),
+            ..Append::default()
+        };
+        let closed = unless(&[Code::NoSuchChannel], io.append(topic.output(name, epoch), close).await)?;
+        output = closed.and_then(|it| it.end).map(|end| (topic.output(name, epoch), end));
+        conversation.catch_up_output().await?;
+        // The output goes after its conversation, so this shows that no usage was missing.
+        if !has_life(topic, name, life).await? {
+            return Ok(());
+        }
+    }
+    if let Some(feed) = feed {
+        conversation.transcript.stop_all();
+        feed.report(&conversation, conversation.committed(), 0).await?;
+        feed.report_removal("deleted", name, last).await?;
+    }
+    if let Err(failure) = io.call(Operation::DeleteIfEndsAt(channel, last)).await
+        && has_life(topic, name, life).await?
+    {
+        return Err(failure);
+    }
+    if let Some((output, end)) = output {
+        outputs::release(io, output, end).await;
+    }
+    Ok(())
+}
+
+/// A turn is reported before it is committed, so the uncommitted records say whether any is owed. Only then does it read
+/// further back, as far as that is possible.
+async fn unreported(topic: &Topic, name: &str, info: &ChannelInfo) -> Outcome<Conversation> {
+    let last = info.last.unwrap_or_default();
     let first = info.first.unwrap_or(last.next()).seq;
     let from = |seq: u64| {
-        Conversation::loaded_after(topic, name, &info, Position::new(last.life, seq.max(first) - 1))
+        Conversation::loaded_after(topic, name, info, Position::new(last.life, seq.max(first) - 1))
     };
     let group = info.groups.iter().find(|group| group.name == DEFAULT);
     let unread = group.and_then(|group| group.committed).unwrap_or_default().seq + 1;
     let part = from(unread).await?;
+    let has_only_the_mark = unread == last.seq && part.transcript.ends_with_deletion();
+    if unread > last.seq || has_only_the_mark {
+        return Ok(part);
+    }
+    let whole = Conversation::loaded(topic, name, Want::Last(0)).await;
+    if let Some(whole) = unless(&[Code::BadRequest, Code::Damaged], whole)? {
+        return Ok(whole);
+    }
+    // An operator's skip has committed its turn's message.
     match part.transcript.skips.keys().copied().min().filter(|&skipped| skipped < unread) {
         Some(skipped) => Ok(unless(&[Code::Damaged], from(skipped).await)?.unwrap_or(part)),
         None => Ok(part),
     }
-}
-
-pub(super) async fn with_lease(
-    io: &Io,
-    channel: &Channel,
-    work: impl AsyncFnOnce(Held) -> Outcome<()>,
-) -> Outcome<()> {
-    let Reply::Leased(held) = io.call(Operation::Lease(channel.clone(), LEASE)).await? else {
-        return Err(Failure::unfitting_answer());
-    };
-    let detach = Operation::Leased(channel.clone(), Token(held.token), LeaseOperation::Detach);
-    let outcome = work(*held).await;
-    // A deletion ends no lease, and this one would keep workers away. So the detach may outlast the deadline.
-    let detached = io.ending_by(io.now() + io.timeout).call(detach);
-    io.within(io.deadline().saturating_duration_since(io.now()), detached).await;
-    outcome
-}
-
-pub(super) async fn commit(io: &Io, channel: &Channel, held: &Held, last: Position) -> Outcome<()> {
-    let commit = LeaseOperation::Hold(HoldOperation::Commit(last));
-    io.call(Operation::Leased(channel.clone(), Token(held.token), commit)).await.map(drop)
-}
-
-/// Ends the oldest unfinished turns as stopped, with the usage that they have, and reads on.
-async fn end_some_turns(conversation: &mut Conversation) -> Outcome<()> {
-    let topic = conversation.topic.clone();
-    if let Some(epoch) = conversation.transcript.output {
-        outputs::close(&topic.io, topic.output(&conversation.name, epoch), Mode::Any).await?;
-        conversation.catch_up_output().await?;
-    }
-    let (transcript, mut room) = (&conversation.transcript, topic.max_record_bytes().await? / 2);
-    let mut messages = Vec::new();
-    for turn in transcript.unfinished().take(ENDS_AT_ONCE) {
-        let end = Ending::halted(turn.halt.unwrap_or(Status::Stopped)).to_record(
-            &turn.id,
-            turn.resumed,
-            Since::default(),
-        );
-        let end = end.with("keeps", true).with("usage", &turn.usage);
-        if end.bytes() > room && !messages.is_empty() {
-            break;
-        }
-        room = room.saturating_sub(end.bytes());
-        messages.push(outgoing(end));
-    }
-    let position = transcript.position;
-    let append = Append {
-        mode: Mode::Existing.into(),
-        messages,
-        expected_last: Some(position),
-        // It takes no record, but has a trim's headroom above a quota.
-        effects: Some(Effects { group: None, trim_through: Some(Position::new(position.life, 0)) }),
-        ..Append::default()
-    };
-    conversation.append(append).await?;
-    conversation.catch_up().await
 }

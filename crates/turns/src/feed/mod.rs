@@ -7,17 +7,21 @@
 //! a worker before a commit or a checkpoint, a trim, and a deletion. The broker lends a conversation until its records
 //! are committed, and never expires it before. So a worker that dies before its report is followed by one that makes it.
 //!
+//! A removal is reported after its point of no return. That leaves an uncommitted record, so a worker reports it too.
+//!
 //! An event is a function of stored records alone, so all copies of one key are equal.
 //!
 //! | Module | Job |
 //! |---|---|
 //! | `report` | Makes events, and stores them |
 //! | `outbox` | Keeps a worker's events while the feed refuses them |
-//! | `deletion` | Deletes a conversation once all its turns have ended and been reported |
+//! | `deletion` | Closes a conversation, reports its turns, and deletes it |
 //! | `consumer` | Gives a group's events to a host in batches |
+//! | `follower` | Keeps track of what a standby is owed |
 
 pub mod consumer;
 pub mod deletion;
+pub mod follower;
 pub mod outbox;
 mod report;
 

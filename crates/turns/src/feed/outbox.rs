@@ -6,10 +6,10 @@
 
 use std::time::Duration;
 
-use runnel_client_core::{Channel, Operation, Outcome};
-use runnel_proto::wire::{Append, Follow, Held, Send, follow};
+use runnel_client_core::{Channel, Failure, HoldOperation, LeaseOperation, Operation, Outcome, Reply};
+use runnel_proto::Token;
+use runnel_proto::wire::{Append, Follow, Send, follow};
 
-use super::deletion::{commit, with_lease};
 use super::report::{EVENTS_AT_ONCE, PATIENCE};
 use super::{CHANNELS, Feed, find};
 use crate::server::outputs;
@@ -23,6 +23,7 @@ const FIRST_PAUSE: Duration = Duration::from_millis(250);
 const LONGEST_PAUSE: Duration = Duration::from_secs(5);
 /// So much is forwarded under one lease.
 const PAGE_BYTES: u32 = 256 << 10;
+const LEASE: Duration = Duration::from_secs(10);
 
 /// The number of the feed's channel whose outbox has this name.
 pub fn number_of(name: &[u8]) -> Option<u64> {
@@ -47,7 +48,7 @@ pub fn keep_forwarding(topic: &Topic, number: u64) {
     if lock(&topic.registry).outboxes.insert(key.clone(), true).is_some() {
         return;
     }
-    let feed = Feed { topic: topic.in_background(), is_of_worker: false };
+    let feed = Feed { topic: topic.in_background(), is_of_worker: false, removes: Default::default() };
     topic.io.spawn(async move {
         let (topic, mut pause) = (&feed.topic, FIRST_PAUSE);
         loop {
@@ -90,10 +91,17 @@ async fn forward_page(feed: &Feed, number: u64) -> Outcome<bool> {
     }
     // A salvage gives positions to other events. One after this inspect ends the lease.
     let end = page.next_after();
-    with_lease(io, &outbox, async |held: Held| {
-        let is_same = io.inspect(outbox.clone()).await?.generation == page.generation;
-        if is_same && held.committed < Some(end) { commit(io, &outbox, &held, end).await } else { Ok(()) }
-    })
-    .await?;
-    Ok(false)
+    let Reply::Leased(held) = io.call(Operation::Lease(outbox.clone(), LEASE)).await? else {
+        return Err(Failure::unfitting_answer());
+    };
+    let leased = |operation| io.call(Operation::Leased(outbox.clone(), Token(held.token), operation));
+    let committed = async {
+        if io.inspect(outbox.clone()).await?.generation == page.generation && held.committed < Some(end) {
+            leased(LeaseOperation::Hold(HoldOperation::Commit(end))).await?;
+        }
+        Ok(false)
+    };
+    let committed = committed.await;
+    _ = leased(LeaseOperation::Detach).await;
+    committed
 }

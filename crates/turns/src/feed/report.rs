@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
+use bytes::Bytes;
 use runnel_client_core::{Channel, Operation, Outcome};
+use runnel_proto::limits::MAX_REMOVAL_BYTES;
 use runnel_proto::wire::{Append, Send};
 use runnel_proto::{Code, Position};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
@@ -21,24 +23,43 @@ pub(super) const EVENTS_AT_ONCE: usize = 64;
 /// long: first for its outbox, and then so many times for another of the feed's.
 pub(super) const PATIENCE: Duration = Duration::from_secs(1);
 const DETOURS: u64 = 3;
+/// About the size of an event.
+const TRIAL_BYTES: usize = 400;
 
 /// A feed that is on.
 #[derive(Clone)]
 pub struct Feed {
     pub(super) topic: Topic,
     pub(super) is_of_worker: bool,
+    /// The conversation whose removal lends its headroom to the events, if any.
+    pub(super) removes: Bytes,
 }
 
 impl Feed {
     /// Asks no node, unless the client has yet to connect.
     pub async fn of(topic: &Topic) -> Outcome<Option<Feed>> {
         let cluster = topic.io.cluster(Operation::Ready).await?;
-        Ok(find(topic, &cluster).map(|_| Feed { topic: topic.clone(), is_of_worker: false }))
+        Ok(find(topic, &cluster).map(|_| Feed {
+            topic: topic.clone(),
+            is_of_worker: false,
+            removes: Bytes::new(),
+        }))
     }
 
     /// One whose reports go to an outbox rather than wait.
     pub fn for_worker(self) -> Feed {
         Feed { is_of_worker: true, ..self }
+    }
+
+    /// One whose reports have the headroom of this conversation's removal, if the client may remove it.
+    pub fn for_removal(self, name: &str) -> Feed {
+        Feed { removes: name.to_owned().into(), ..self }
+    }
+
+    /// Is refused as this conversation's events would be, and stores nothing.
+    pub async fn prove(&self, name: &str) -> Outcome<()> {
+        let messages = vec![Send { body: vec![b' '; TRIAL_BYTES].into(), headers: Vec::new() }];
+        self.append(home_of(name), Append { messages, expected_life: u64::MAX, ..Append::default() }).await
     }
 
     /// Reports the finished turns that a commit from `committed` on would pass, but none whose `seq` is `done` or lower.
@@ -51,24 +72,27 @@ impl Feed {
             |seq: u64| seq > done && transcript.skips.get(&seq).map_or(seq, |&at| at.max(seq)) > committed;
         let due = transcript.turns.range(..end).filter(|(seq, turn)| is_due(**seq) && !turn.is_imported);
         let due = Vec::from_iter(due);
-        for some in due.chunks(EVENTS_AT_ONCE) {
-            let events = Vec::from_iter(some.iter().map(|(_, turn)| outgoing(ended(conversation, turn))));
-            self.store_or_keep(home_of(&conversation.name), events).await?;
+        let events = Vec::from_iter(due.iter().map(|(_, turn)| outgoing(ended(conversation, turn))));
+        let largest = events.iter().map(|it| it.body.len() + 1).fold(1, usize::max);
+        let at_once = if self.removes.is_empty() { EVENTS_AT_ONCE } else { MAX_REMOVAL_BYTES / largest };
+        for some in events.chunks(at_once.clamp(1, EVENTS_AT_ONCE)) {
+            self.store_or_keep(home_of(&conversation.name), some.into()).await?;
         }
         Ok(due.last().map_or(done, |(seq, _)| **seq))
     }
 
-    /// Reports a trim that is about to take the turns whose messages lie before `oldest`, and their ends.
-    pub async fn report_trim(&self, conversation: &Conversation, oldest: u64) -> Outcome<()> {
-        self.report(conversation, conversation.committed(), 0).await?;
-        let through = Position::new(conversation.transcript.position.life, oldest - 1);
-        self.report_removal("trimmed", &conversation.name, through).await
+    /// Reports the conversation's latest trim if its record lies after `done`, and gives the `done` of the next call.
+    pub async fn report_trim(&self, conversation: &Conversation, done: u64) -> Outcome<u64> {
+        let transcript = &conversation.transcript;
+        let Some(trim) = transcript.summary.trim.filter(|trim| trim.seq > done) else { return Ok(done) };
+        let through = Position::new(transcript.position.life, trim.oldest().saturating_sub(1));
+        self.report_removal("trimmed", &conversation.name, through).await.map(|()| trim.seq)
     }
 
-    pub(super) async fn report_removal(&self, kind: &str, name: &str, through: Position) -> Outcome<()> {
+    pub async fn report_removal(&self, kind: &str, name: &str, through: Position) -> Outcome<()> {
         let identity = encode((kind, &self.topic.name, name, through.life, through.seq));
         let key = format!("{:032x}", xxh3_128(identity.as_bytes()));
-        self.store(home_of(name), vec![outgoing(event(kind, &key, name, through))]).await
+        self.store_or_keep(home_of(name), vec![outgoing(event(kind, &key, name, through))]).await
     }
 
     fn channel(&self, number: u64) -> Channel {
@@ -88,16 +112,22 @@ impl Feed {
         if is_done { Ok(()) } else { self.store(home, messages).await }
     }
 
-    /// Whatever the feed refuses is no fault of the conversation, so it fails only with setbacks.
     pub(super) async fn store(&self, home: u64, messages: Vec<Send>) -> Outcome<()> {
+        self.append(home, Append { messages, ..Append::default() }).await
+    }
+
+    /// Whatever the feed refuses is no fault of the conversation, so it fails only with setbacks.
+    async fn append(&self, home: u64, append: Append) -> Outcome<()> {
         let (io, feed) = (&self.topic.io, name_of(&self.topic));
-        let (append, mut detours) = (Append { messages, ..Append::default() }, 0);
+        let (append, mut detours) = (Append { removes: self.removes.clone(), ..append }, 0);
         loop {
             let channel = self.channel(home + detours);
             let deadline = io.deadline();
             let end = if detours < DETOURS { deadline.min(io.now() + PATIENCE) } else { deadline };
             match io.ending_by(end).append(channel, append.clone()).await {
                 Ok(_) => return Ok(()),
+                // Only a trial has a condition.
+                Err(failure) if failure.code() == Code::WrongPosition => return Ok(()),
                 Err(failure) if !is_setback(&failure) => {
                     let why = format!("the topic {feed} takes no event: {failure}");
                     return Err(refused(Code::LimitReached, why));

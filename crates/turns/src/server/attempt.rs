@@ -156,6 +156,7 @@ impl Worker<'_> {
     async fn attend(&mut self, draft: &Watched<Draft>) -> Outcome<Ending> {
         let io = self.loan.io.clone();
         loop {
+            self.heed_deletion().await?;
             // A look-up that fails is made again after the next news, and before any other turn starts.
             while self.conversation.transcript.deferred_interrupts().next().is_some()
                 && let Some(Ok(Some(record))) = io.within(LOOK_UP, self.interrupt_record()).await

@@ -31,7 +31,7 @@ use super::suspects::Suspicion;
 use super::{Server, outputs};
 use crate::conversation::writes::MAX_RACES;
 use crate::conversation::{Conversation, RECALL_PATIENCE, Want, index, removal};
-use crate::feed::Feed;
+use crate::feed::{Feed, deletion};
 use crate::gaps::Since;
 use crate::io::{Event, Loan, outgoing, race, refused, unless};
 use crate::json::Object;
@@ -127,6 +127,8 @@ pub(super) struct Worker<'a> {
     is_exact: bool,
     /// The `seq` of the last turn that this worker has reported to the feed.
     reported: u64,
+    /// The same for the record of a trim.
+    reported_trim: u64,
     /// Whether the transcript is from the client's memory, and the broker has yet to confirm it.
     is_unconfirmed: bool,
 }
@@ -150,9 +152,10 @@ pub(super) async fn run(server: &Server, loan: Loan) {
         has_recorded_answer: false,
         is_exact: false,
         reported: 0,
+        reported_trim: loan.held.committed.seq,
         is_unconfirmed: false,
     };
-    let outcome = race(worker.work(), pulse.keep_beating()).await;
+    let outcome = race(worker.work_unless_deleted(), pulse.keep_beating()).await;
     worker.wind_up().await;
     if let Err(failure) = outcome {
         return worker.give_up(failure).await;
@@ -178,6 +181,30 @@ async fn trim(topic: &Topic, name: &str, keep: Option<u64>) {
 impl Worker<'_> {
     pub(super) fn token(&self) -> u64 {
         self.loan.held.token.0
+    }
+
+    async fn work_unless_deleted(&mut self) -> Outcome<()> {
+        let failure = match self.work().await {
+            Err(failure) if failure.code() == Code::ChannelClosed => failure,
+            outcome => return outcome,
+        };
+        self.wind_up().await;
+        match Box::pin(deletion::outlast(&self.server.topic, &self.loan.name, true)).await? {
+            true => Err(refused(Code::LoanEnded, "the conversation has been deleted")),
+            false => Err(failure),
+        }
+    }
+
+    /// Is refused with `CHANNEL_CLOSED` if the records end with a deletion's point of no return.
+    pub(super) async fn heed_deletion(&self) -> Outcome<()> {
+        let Conversation { topic, transcript, .. } = &self.conversation;
+        if transcript.ends_with_deletion() {
+            let info = topic.io.inspect(self.conversation.channel()).await?;
+            if deletion::is_closed(&info) || info.last.is_none_or(|it| it.life != transcript.position.life) {
+                return Err(refused(Code::ChannelClosed, "the conversation is being deleted"));
+            }
+        }
+        Ok(())
     }
 
     async fn work(&mut self) -> Outcome<()> {
@@ -232,6 +259,7 @@ impl Worker<'_> {
         if self.conversation.transcript.position.life != self.committed.life {
             return Err(refused(Code::LoanEnded, "the conversation has been deleted"));
         }
+        self.heed_deletion().await?;
         // The sender that has asked for room waits for the commit.
         if self.conversation.transcript.full_seq > self.committed.seq {
             trim(topic, &self.loan.name, settings.keep).await;
@@ -505,7 +533,7 @@ impl Worker<'_> {
         let append = self.fenced(append);
         let appended = match self.handler {
             Some(_) => self.loan.io.append_patiently(self.conversation.channel(), append).await?,
-            None => self.conversation.append(append).await?,
+            None => self.conversation.append_at_once(append).await?,
         };
         (self.conversation.generation, self.is_unconfirmed) = (appended.generation, false);
         self.next_seq += 1;
@@ -522,6 +550,7 @@ impl Worker<'_> {
                 false => reread.insert(Conversation::loaded(topic, &self.loan.name, Want::Last(0)).await?),
             };
             self.reported = feed.report(conversation, self.loan.held.committed.seq, self.reported).await?;
+            self.reported_trim = feed.report_trim(conversation, self.reported_trim).await?;
         }
         Ok(())
     }
@@ -545,6 +574,7 @@ impl Worker<'_> {
 
     /// Commits everything before the message of the oldest unfinished turn.
     async fn commit(&mut self) -> Outcome<()> {
+        self.heed_deletion().await?;
         self.report().await?;
         let transcript = &self.conversation.transcript;
         let seq = transcript.current().map_or(transcript.position.seq, |turn| turn.seq - 1);
@@ -580,7 +610,9 @@ impl Worker<'_> {
 
     async fn give_up(&self, failure: Failure) {
         let (topic, name, code) = (&self.server.topic, &self.loan.name, failure.code());
-        if !self.outputs.is_empty() && (self.loan.is_lost() || code == Code::NoSuchChannel) {
+        if !self.outputs.is_empty()
+            && (self.loan.is_lost() || matches!(code, Code::NoSuchChannel | Code::LoanEnded))
+        {
             self.release_if_deleted().await;
         }
         if self.loan.is_lost() || HANDOVERS.contains(&code) {

@@ -116,6 +116,9 @@ pub struct Summary {
     pub adopted: Option<Adopted>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub original: Option<Original>,
+    /// In a standby's copy, how far it has been brought up to date.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub place: Option<super::Place>,
     pub stop_keys: Hashes,
     /// Only a `trim` record has this, and only if it takes the record that has renamed the conversation. A copy
     /// anywhere else would keep a user's words beyond their trim.

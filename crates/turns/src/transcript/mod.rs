@@ -12,6 +12,7 @@ mod checkpoint;
 mod copies;
 mod cuts;
 mod original;
+mod place;
 #[cfg(test)]
 mod tests;
 mod turn;
@@ -25,6 +26,7 @@ pub use checkpoint::{ARCHIVED_IDS, CHECKPOINT_EVERY, Checkpoint, Hashes, Summary
 pub use cuts::{Cutoff, Cuts};
 use original::CopySigns;
 pub use original::Original;
+pub use place::Place;
 use runnel_proto::Position;
 use runnel_proto::wire::Message;
 pub use turn::{Begun, Moment, Origin, Reason, Resumed, Status, Turn, Usage, Wait, size_of_message};
@@ -55,6 +57,10 @@ pub struct Transcript {
     pub skips: BTreeMap<u64, u64>,
     /// The `seq` of the latest record with which a sender has asked for room.
     pub full_seq: u64,
+    /// The time of the last record.
+    time: u64,
+    /// The `seq` of the latest `deleted` record.
+    deleted_seq: u64,
     /// Whether it was read without the right to see a step's result.
     pub lacks_results: bool,
     /// The records up to this one have not been read.
@@ -191,6 +197,22 @@ impl Transcript {
         bytes.saturating_mul(1 + turn::VALUE_BYTES as u64 / 2).saturating_add(overhead)
     }
 
+    /// Whether the last record is a deletion's. Anybody can store one, so it counts only if the channel is closed too.
+    pub fn ends_with_deletion(&self) -> bool {
+        self.deleted_seq != 0 && self.deleted_seq == self.position.seq
+    }
+
+    /// Ends every unfinished turn at the last record's time, as a deletion does.
+    pub fn stop_all(&mut self) {
+        for seq in self.unfinished.clone() {
+            let turn = self.turn_mut(seq);
+            let status = turn.halt.unwrap_or(Status::Stopped);
+            turn.error = (status == Status::Failed).then(Reason::skipped);
+            self.finish(seq, status, self.time);
+            self.drop_if_half_imported(seq);
+        }
+    }
+
     /// Frees the turns before the oldest unfinished one, and counts them.
     pub fn forget_finished(&mut self) -> usize {
         let kept = self.turns.split_off(self.unfinished.first().unwrap_or(&u64::MAX));
@@ -201,7 +223,7 @@ impl Transcript {
     pub fn apply(&mut self, message: &Message) -> Vec<u64> {
         let mut changed = Vec::new();
         if let Some(position) = message.position.filter(|&position| position > self.position) {
-            self.position = position;
+            (self.position, self.time) = (position, message.time);
             let body = String::from_utf8_lossy(&message.body);
             self.restoring.take_if(|checkpoint| checkpoint.seq < position.seq);
             match self.restoring {
@@ -307,6 +329,8 @@ impl Transcript {
             }
             "duplicate" => self.drop_duplicate(current?, record.get("previous"))?,
             "shared" => self.turn_mut(current?).note_company(record.get("failures")?, true),
+            "deleted" => self.deleted_seq = self.position.seq,
+            "copied" => self.summary.place = record.get("place").or(self.summary.place),
             "full" => self.full_seq = self.position.seq,
             "title" => self.summary.title_seq = self.position.seq,
             "ids" if record.get("life") == Some(self.position.life) => {
@@ -323,8 +347,11 @@ impl Transcript {
         if record.is_true("checked") {
             self.summary.last_checked = self.position.seq;
         }
+        // An earlier release's checkpoint keeps the id of a half-imported turn, which readers from the start have dropped.
+        let is_new =
+            |id: &str| !self.knows(id) || record.is_true("again") && !self.unfinished_ids.contains_key(id);
         let turn = Turn::of(message, record, self.summary.last_id.clone())
-            .filter(|turn| !self.knows(&turn.id) && !self.repeats_original(turn))?;
+            .filter(|turn| is_new(&turn.id) && !self.repeats_original(turn))?;
         if turn.interrupts && !self.is_in_doubt(&turn) {
             self.interrupt(turn.seq, message.time, changed);
         }

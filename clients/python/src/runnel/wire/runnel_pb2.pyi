@@ -628,7 +628,7 @@ class Form(_message.Message):
     def __init__(self, content_type: _Optional[str] = ..., closed: bool = ..., ttl: _Optional[int] = ..., expires_at: _Optional[int] = ..., abandon_after: _Optional[int] = ..., abandoned: bool = ...) -> None: ...
 
 class Append(_message.Message):
-    __slots__ = ("mode", "messages", "form", "order", "producer", "expected_last", "expected_unread", "part", "has_more_parts", "expected_generation", "effects", "expected_life")
+    __slots__ = ("mode", "messages", "form", "order", "producer", "expected_last", "expected_unread", "part", "has_more_parts", "expected_generation", "effects", "expected_life", "removes", "not_after")
     class Mode(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
         __slots__ = ()
         ANY: _ClassVar[Append.Mode]
@@ -649,6 +649,8 @@ class Append(_message.Message):
     EXPECTED_GENERATION_FIELD_NUMBER: _ClassVar[int]
     EFFECTS_FIELD_NUMBER: _ClassVar[int]
     EXPECTED_LIFE_FIELD_NUMBER: _ClassVar[int]
+    REMOVES_FIELD_NUMBER: _ClassVar[int]
+    NOT_AFTER_FIELD_NUMBER: _ClassVar[int]
     mode: Append.Mode
     messages: _containers.RepeatedCompositeFieldContainer[Send]
     form: Form
@@ -661,7 +663,9 @@ class Append(_message.Message):
     expected_generation: int
     effects: Effects
     expected_life: int
-    def __init__(self, mode: _Optional[_Union[Append.Mode, str]] = ..., messages: _Optional[_Iterable[_Union[Send, _Mapping]]] = ..., form: _Optional[_Union[Form, _Mapping]] = ..., order: _Optional[bytes] = ..., producer: _Optional[_Union[Producer, _Mapping]] = ..., expected_last: _Optional[_Union[Position, _Mapping]] = ..., expected_unread: _Optional[_Union[Position, _Mapping]] = ..., part: _Optional[int] = ..., has_more_parts: bool = ..., expected_generation: _Optional[int] = ..., effects: _Optional[_Union[Effects, _Mapping]] = ..., expected_life: _Optional[int] = ...) -> None: ...
+    removes: bytes
+    not_after: int
+    def __init__(self, mode: _Optional[_Union[Append.Mode, str]] = ..., messages: _Optional[_Iterable[_Union[Send, _Mapping]]] = ..., form: _Optional[_Union[Form, _Mapping]] = ..., order: _Optional[bytes] = ..., producer: _Optional[_Union[Producer, _Mapping]] = ..., expected_last: _Optional[_Union[Position, _Mapping]] = ..., expected_unread: _Optional[_Union[Position, _Mapping]] = ..., part: _Optional[int] = ..., has_more_parts: bool = ..., expected_generation: _Optional[int] = ..., effects: _Optional[_Union[Effects, _Mapping]] = ..., expected_life: _Optional[int] = ..., removes: _Optional[bytes] = ..., not_after: _Optional[int] = ...) -> None: ...
 
 class Effects(_message.Message):
     __slots__ = ("wake", "suspend_for", "commit", "skip", "trim_through")

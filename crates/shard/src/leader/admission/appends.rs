@@ -3,7 +3,7 @@
 use runnel_model::append::Append;
 use runnel_model::channel::Key;
 use runnel_model::command::Action;
-use runnel_model::ids::{GroupId, TopicId};
+use runnel_model::ids::{ConnectionId, GroupId, TopicId};
 use runnel_model::message::NameHash;
 use runnel_proto::limits::MAX_HEADERS;
 use runnel_proto::wire::append::Mode;
@@ -13,6 +13,7 @@ use runnel_proto::wire::{Call, Topic};
 use runnel_proto::{Code, Error, Position, limits, wire};
 
 use super::binder::Binder;
+use super::deletes::is_for_removal;
 use super::forecasts::{Forecast, wrong_forecast};
 use super::intake::{check_intake, is_metered, pace_append};
 use super::target::{Target, topic_of_channel};
@@ -83,7 +84,7 @@ impl Leading<'_> {
         call: &Call,
         append: &wire::Append,
     ) -> Result<(), Error> {
-        let target = target_of(call, append, &mut self.cx)?;
+        let target = target_of(reply_to.connection, call, append, &mut self.cx)?;
         if !is_metered(reply_to.connection, call, &self.cx) {
             return self.log_append(reply_to, call, target, append, None);
         }
@@ -138,10 +139,20 @@ fn is_for_new_data(error: &Error) -> bool {
 }
 
 /// Checks an append, and whether the shard takes it now.
-fn target_of<'c>(call: &'c Call, append: &wire::Append, cx: &mut LeaderContext) -> Result<Target<'c>, Error> {
+fn target_of<'c>(
+    from: ConnectionId,
+    call: &'c Call,
+    append: &wire::Append,
+    cx: &mut LeaderContext,
+) -> Result<Target<'c>, Error> {
+    if append.not_after != 0 && append.not_after < cx.time() {
+        return Err(Error::new(Code::WrongPosition, "the append has come later than its `not_after`"));
+    }
     let topic = topic_of_channel(call, cx)?;
     check(append, topic)?;
-    if append.form.as_ref().is_some_and(|form| form.closed || form.abandon_after != 0)
+    let is_removal = is_for_removal(from, call, cx);
+    let may_close = is_removal && append.removes == call.channel;
+    if append.form.as_ref().is_some_and(|form| form.closed && !may_close || form.abandon_after != 0)
         && topic.holds_turns
         && !cx.view.cluster.is_named_for_outputs(&topic.name)
     {
@@ -155,7 +166,7 @@ fn target_of<'c>(call: &'c Call, append: &wire::Append, cx: &mut LeaderContext) 
     };
     // Like a commit, a close adds nothing, and lets its channel's readers come to an end.
     // If it would create the channel or lengthen its order, a nearly full disk refuses it when it is applied.
-    if !(append.messages.is_empty() && append.form.as_ref().is_some_and(|form| form.closed)) {
+    if !is_removal && !(append.messages.is_empty() && append.form.as_ref().is_some_and(|form| form.closed)) {
         check_intake(cx)?;
     }
     if let Some(through) = append.effects.and_then(|effects| effects.trim_through) {

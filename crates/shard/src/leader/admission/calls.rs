@@ -23,7 +23,7 @@ use super::audited;
 use super::binder::Binder;
 use super::bindings::Binding;
 use super::deferred::DeferredCall;
-use super::deletes::check_delete;
+use super::deletes::{check_delete, finishes_deletion, is_for_removal};
 use super::intake::{Leave, check_intake, take_share};
 use super::rights::{check_rights, check_room, check_room_to_wait};
 use super::stored_commits::check_commit;
@@ -169,6 +169,7 @@ impl Leading<'_> {
     fn permit(&mut self, reply_to: ReplyTo, call: &Call, kind: &call::Kind) -> Result<(), Error> {
         if let Err(error) = check_rights(reply_to.connection, call, kind, &self.cx)
             && !self.lets_go(reply_to, call, kind)
+            && !finishes_deletion(reply_to.connection, call, &self.cx)
         {
             self.cx.local.clients.forbidden += 1;
             audited::report(reply_to.connection, call, kind, Some(&error), &self.cx);
@@ -386,6 +387,7 @@ impl Leading<'_> {
         use call::Kind::{Admin, Delete, Describe, Extend, Follow, Inspect, Join, List, Read, Release};
         let (need, writes_record) = match &call.kind {
             Some(Delete(_)) => (Need::MakesRoom, true),
+            _ if is_for_removal(reply_to.connection, call, &self.cx) => (Need::MakesRoom, true),
             Some(Admin(_)) => (Need::MakesRoom, false),
             Some(Describe(_) | Extend(_) | Inspect(_) | Join(_) | List(_) | Read(_) | Release(_)) => {
                 (Need::Reads, false)

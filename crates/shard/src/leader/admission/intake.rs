@@ -10,6 +10,7 @@ use runnel_model::storage::{INDEX_ENTRY_BYTES, unread_key_bytes};
 use runnel_proto::wire::{Call, Payer, Topic, call};
 use runnel_proto::{Code, Error, limits, wire};
 
+use super::deletes::is_for_removal;
 use crate::context::{Bulk, Clients, Spend, Stock, Terms};
 use crate::leader::context::LeaderContext;
 
@@ -114,12 +115,13 @@ pub fn take_share(
     let Some(topic) = cx.topic_named(&call.topic) else { return Ok(Leave::default()) };
     let Some((stock, spend)) = spend_of(call, action, topic, cx) else { return Ok(Leave::default()) };
     let Some((payer, leave)) = payer(&cx.local.clients, from, call) else { return Ok(Leave::default()) };
+    let is_removal = is_for_removal(from, call, cx);
     let terms = Terms {
         subject: SubjectId(payer.subject),
         topic: TopicId(topic.id),
-        of_token: with_trim_headroom(payer.quota.unwrap_or_default(), call, topic),
-        of_topic: with_trim_headroom(topic.quota(), call, topic),
-        share: cx.voters.subject_share,
+        of_token: with_trim_headroom(payer.quota.unwrap_or_default(), call, topic, is_removal),
+        of_topic: with_trim_headroom(topic.quota(), call, topic, is_removal),
+        share: cx.voters.subject_share.saturating_add(if is_removal { MAX_TRIM_HEADROOM } else { 0 }),
     };
     let spend = if payer.skips_rates { Spend { messages: 0, bytes: 0, ..spend } } else { spend };
     let Err(error) = cx.quotas.subjects.admit(&terms, stock, spend, cx.now) else { return Ok(leave) };
@@ -139,14 +141,14 @@ pub fn take_share(
 }
 
 /// Turns free room only by appending a record, so a subject that has reached its quota needs some more for that.
+/// What a removal must write first gets as much again, so that trims cannot use up a deletion's room.
 #[inline]
-fn with_trim_headroom(quota: wire::Quota, call: &Call, topic: &Topic) -> wire::Quota {
+fn with_trim_headroom(quota: wire::Quota, call: &Call, topic: &Topic, is_removal: bool) -> wire::Quota {
     let Some(call::Kind::Append(append)) = &call.kind else { return quota };
-    if !topic.holds_turns || append.effects.is_none_or(|effects| effects.trim_through.is_none()) {
-        return quota;
-    }
-    let stored_bytes = quota.stored_bytes.saturating_add(quota.stored_bytes.min(MAX_TRIM_HEADROOM));
-    wire::Quota { stored_bytes, ..quota }
+    let is_trim = topic.holds_turns && append.effects.is_some_and(|effects| effects.trim_through.is_some());
+    let headroom =
+        quota.stored_bytes.min(MAX_TRIM_HEADROOM) * if is_removal { 2 } else { u64::from(is_trim) };
+    wire::Quota { stored_bytes: quota.stored_bytes.saturating_add(headroom), ..quota }
 }
 
 #[cold]

@@ -13,7 +13,7 @@ use crate::conversation::{Conversation, GONE, Want};
 use crate::io::{Event, refused, unless};
 use crate::request::Control;
 use crate::topic::{Topic, check_conversation, check_label};
-use crate::transcript::Turn;
+use crate::transcript::{Place, Turn};
 use crate::watched::Watched;
 
 /// So many conversations are loaded ahead. Short ones cost little but their round trips.
@@ -46,15 +46,18 @@ impl Conversation {
         Ok(self.given_title().await?.filter(|title| check_label("a title", title).is_ok()))
     }
 
-    /// The lines of the turns whose `seq` is above `after`.
-    pub(super) async fn lines_after(&self, after: u64) -> Outcome<Vec<String>> {
+    /// The lines of the turns whose `seq` is above `after`. A follower gives its place.
+    pub(super) async fn lines_after(&self, after: u64, place: Option<Place>) -> Outcome<Vec<String>> {
         let turns = Vec::from_iter(self.exportable().filter(|turn| turn.seq > after));
         let Some(last) = turns.last() else { return Ok(Vec::new()) };
         let (title, mut ids) = (self.renamed_to().await?, BTreeSet::new());
+        let mut previous = self.transcript.turns.range(..=after).next_back().map(|(_, turn)| &*turn.id);
         let lines = turns.iter().map(|turn| {
             let may_lack_parent = turn.parent.as_ref().is_some_and(|parent| !ids.contains(parent));
             ids.insert(&turn.id);
-            line::of_turn(self, turn, may_lack_parent, title.as_deref().filter(|_| turn.seq == last.seq))
+            let title = title.as_deref().filter(|_| turn.seq == last.seq);
+            let follows = previous.replace(&turn.id).filter(|_| place.is_some());
+            line::of_turn(self, turn, line::Setting { may_lack_parent, title, place, follows })
         });
         Ok(lines.collect())
     }
@@ -65,7 +68,7 @@ pub(super) async fn text_of(topic: &Topic, name: &str) -> Outcome<Option<String>
     let mut conversation = Conversation::new(topic, name);
     loop {
         conversation.load_afresh(Want::All).await?;
-        if let Some(lines) = unless(GONE, conversation.lines_after(0).await)? {
+        if let Some(lines) = unless(GONE, conversation.lines_after(0, None).await)? {
             let text = String::from_iter(lines.iter().flat_map(|line| [line, "\n"]));
             return Ok((conversation.transcript.position.life != 0).then_some(text));
         }

@@ -1,147 +1,139 @@
 //! Turns the feed's events into the lines that keep a standby up to date.
 //!
-//! Events come late, twice and in any order, but an import only appends. So an event says only which conversation to
-//! look at, and **the lines come from what that has now.** A follower gives a conversation whole when it first meets it,
-//! behind a line that says where it begins. After that it gives the turns that it has not given. A host that fails to
-//! store some lines ends the call, and with it all that the follower has noted.
+//! Events come late, twice and in any order, and anybody who may send to the feed can forge one. So an event says only
+//! which conversation to look at, and **the lines come from what that has now.** That goes for removals too.
 //!
-//! A removal's event comes just before the removal, so the follower takes its word for what it will remove.
+//! A follower gives a conversation whole when it first meets it, behind a line that says where it begins. After that it
+//! gives the turns that it has not given. Each line has its [place](super::fence), and names the turn that it follows. If the
+//! standby lacks that turn the import fails, and the next try gives the conversation whole.
 
-use std::collections::BTreeMap;
-use std::time::Duration;
+use runnel_client_core::{Operation, Outcome};
+use runnel_proto::wire::ChannelInfo;
+use runnel_proto::{Code, Position};
+use xxhash_rust::xxh3::xxh3_64;
 
-use runnel_client_core::{Instant, Outcome};
-use runnel_proto::Position;
-
+use super::export::is_unreadable;
 use super::line;
 use crate::conversation::view::Cursor;
 use crate::conversation::{Conversation, GONE, Want};
-use crate::io::unless;
-use crate::json::Fields;
-use crate::topic::{Topic, check_conversation};
+use crate::feed::deletion::is_closed;
+use crate::io::{refused, unless};
+use crate::json::{Fields, encode};
+use crate::topic::Topic;
+use crate::transcript::Place;
 
-/// What has been given is forgotten after one to two of these periods, since a standby's copy can expire.
-const PERIOD: Duration = Duration::from_secs(1_800);
-/// A period also ends with so many conversations.
-const MAX_NOTED: usize = 250_000;
-
-/// What a batch's events say of one conversation, besides that it has changed.
-#[derive(Default)]
-pub struct Removals {
-    trims: Vec<Position>,
-    deletions: Vec<Position>,
-}
-
-/// What a follower has given of one life of a conversation.
+/// The furthest removals that events have named for one conversation.
 #[derive(Clone, Copy, Default)]
-pub struct Given {
-    generation: u64,
-    life: u64,
-    /// The `seq` of the last turn that the standby has, or 0 if that is unknown.
-    through: u64,
-    /// Trims have announced that they take the turns up to this one.
-    trimmed: u64,
-    /// A deletion has been announced, which fails unless the conversation still ends here.
-    deleted_at: Option<Position>,
+pub struct Removals {
+    trim: Option<Position>,
+    deletion: Option<Position>,
 }
 
-pub struct Follower {
-    recent: BTreeMap<String, Given>,
-    earlier: BTreeMap<String, Given>,
-    period_began: Instant,
-}
-
-pub fn conversation_in(event: &str) -> Option<String> {
-    Fields::of(event).get::<String>("conversation").filter(|name| check_conversation(name).is_ok())
-}
-
-impl Follower {
-    pub fn new(now: Instant) -> Follower {
-        Follower { recent: BTreeMap::new(), earlier: BTreeMap::new(), period_began: now }
-    }
-
-    /// The conversations that these events are about, each with what has been given of it.
-    pub fn changed(&mut self, events: &[&str], now: Instant) -> BTreeMap<String, (Given, Removals)> {
-        if now.saturating_duration_since(self.period_began) > PERIOD || self.recent.len() > MAX_NOTED {
-            (self.earlier, self.period_began) = (std::mem::take(&mut self.recent), now);
+impl Removals {
+    pub fn note(&mut self, event: &Fields) {
+        let through = Some(Position::new(event.get("life").unwrap_or(0), event.get("seq").unwrap_or(0)));
+        match event.kind() {
+            "trimmed" => self.trim = self.trim.max(through),
+            "deleted" => self.deletion = self.deletion.max(through),
+            _ => {}
         }
-        let mut changed = BTreeMap::<String, (Given, Removals)>::new();
-        for (name, event) in events.iter().filter_map(|it| Some((conversation_in(it)?, Fields::of(it)))) {
-            let given = self.recent.get(&name).or(self.earlier.get(&name)).copied().unwrap_or_default();
-            let (_, removals) = changed.entry(name).or_insert((given, Removals::default()));
-            let through = Position::new(event.get("life").unwrap_or(0), event.get("seq").unwrap_or(0));
-            match event.kind() {
-                "trimmed" => removals.trims.push(through),
-                "deleted" => removals.deletions.push(through),
-                _ => {}
-            }
-        }
-        changed
-    }
-
-    pub fn note(&mut self, name: String, given: Given) {
-        self.recent.insert(name, given);
     }
 }
 
-/// The lines that bring a standby's copy up to date, and what it has after them.
+/// The last turn that a follower has given of a conversation.
+pub type Given = Cursor;
+
+#[derive(Default)]
+pub struct Changes {
+    pub lines: Vec<String>,
+    /// What the standby has after them.
+    pub given: Option<Given>,
+    /// Whether an event names a removal that has not happened. Earlier releases write the event first.
+    pub awaits_removal: bool,
+}
+
+/// The lines that bring a standby's copy up to date.
 pub async fn changes(
     topic: &Topic,
     name: &str,
-    given: Given,
-    removals: &Removals,
-) -> Outcome<(Vec<String>, Given)> {
+    given: Option<Given>,
+    removals: Removals,
+) -> Outcome<Changes> {
     loop {
         match unless(GONE, try_changes(topic, name, given, removals).await) {
             Ok(None) => {}
             Ok(Some(changes)) => return Ok(changes),
-            Err(failure) if super::export::is_unreadable(&failure) => {
+            Err(failure) if is_unreadable(&failure) => {
                 tracing::warn!("passing over the conversation {name:?}, which cannot be read: {failure}");
-                let lines = Vec::from_iter(removals.deletions.first().map(|_| line::deleted(name)));
-                return Ok((lines, Given::default()));
+                let info = topic.io.inspect(topic.channel(name)).await?;
+                let has_gone =
+                    |it: &Position| is_closed(&info) || info.last.is_none_or(|last| last.life > it.life);
+                let place = place_of(topic, &info, Position::default()).await?;
+                let deletion = removals.deletion.filter(has_gone);
+                let lines =
+                    Vec::from_iter(deletion.map(|it| line::deleted(name, gone(place, &info, it.life))));
+                return Ok(Changes { awaits_removal: removals.deletion != deletion, lines, given: None });
             }
             Err(failure) => return Err(failure),
         }
     }
 }
 
+async fn place_of(topic: &Topic, info: &ChannelInfo, Position { life, seq }: Position) -> Outcome<Place> {
+    let cluster = topic.io.cluster(Operation::Ready).await?;
+    let topic_id = cluster.topic(topic.name.as_bytes()).map(|it| it.id);
+    let source = xxh3_64(encode((cluster.id, topic_id, info.generation)).as_bytes());
+    Ok(Place { source, life, seq, time: info.time })
+}
+
+fn gone(place: Place, info: &ChannelInfo, life: u64) -> Place {
+    Place { life, seq: Place::GONE, time: place.time.saturating_add(info.doubt), ..place }
+}
+
 async fn try_changes(
     topic: &Topic,
     name: &str,
-    mut given: Given,
-    Removals { trims, deletions }: &Removals,
-) -> Outcome<(Vec<String>, Given)> {
-    let mut conversation = Conversation::new(topic, name);
-    let has_removal = !(trims.is_empty() && deletions.is_empty());
-    let last = Cursor { generation: given.generation, position: Position::new(given.life, given.through) };
-    conversation
-        .load_afresh(if has_removal || given.through == 0 { Want::All } else { Want::From(last) })
-        .await?;
-    let goes_on = |it: &Conversation| {
-        it.transcript.turns.get(&last.position.seq).is_some_and(|turn| it.cursor(turn) == last)
+    given: Option<Given>,
+    removals: Removals,
+) -> Outcome<Changes> {
+    let (mut conversation, removal) = (Conversation::new(topic, name), removals.trim.max(removals.deletion));
+    let want = given.filter(|_| removal.is_none()).map_or(Want::All, Want::From);
+    let mut info = conversation.load_afresh(want).await?;
+    let has = |it: &Conversation, given: &Given| {
+        it.transcript.turns.get(&given.position.seq).is_some_and(|turn| it.cursor(turn) == *given)
     };
-    if !goes_on(&conversation) && !conversation.has(Want::All) {
-        conversation.load_afresh(Want::All).await?;
+    if given.is_none_or(|given| !has(&conversation, &given)) && !conversation.has(Want::All) {
+        info = conversation.load_afresh(Want::All).await?;
     }
-    let (generation, end) = (conversation.generation, conversation.transcript.position);
-    if (given.generation, given.life) != (generation, end.life) {
-        given = Given { generation, life: end.life, ..Given::default() };
+    let (transcript, given) = (&conversation.transcript, given.filter(|given| has(&conversation, given)));
+    if transcript.lacks_results {
+        let why =
+            format!("a follower needs `consume` on the topic {}, to copy the results of steps", topic.name);
+        return Err(refused(Code::Forbidden, why));
     }
-    given.trimmed =
-        trims.iter().filter(|it| it.life == end.life).fold(given.trimmed, |all, it| all.max(it.seq));
-    given.deleted_at = deletions.iter().chain(&given.deleted_at).copied().find(|&it| it == end);
-    let is_replaced = deletions.iter().any(|it| it.life != end.life);
-    if is_replaced || !goes_on(&conversation) {
-        given.through = 0;
-    }
-    let left =
-        || conversation.exportable().filter(|turn| turn.seq > given.trimmed && given.deleted_at.is_none());
-    let (Some(oldest), Some(latest)) = (left().next(), left().last()) else {
+    let (life, place) = (transcript.position.life, place_of(topic, &info, transcript.position).await?);
+    let deleted = |life| line::deleted(name, gone(place, &info, life));
+    let names_this_life = removals.deletion.is_some_and(|it| it.life == life);
+    if life == 0 {
         // Without a removal it has expired or has been lost, and then the standby's copy may be the only one.
-        return Ok((Vec::from_iter(has_removal.then(|| line::deleted(name))), Given { through: 0, ..given }));
+        return Ok(Changes {
+            lines: Vec::from_iter(removal.map(|it| deleted(it.life))),
+            ..Changes::default()
+        });
+    } else if is_closed(&info) && (transcript.ends_with_deletion() || names_this_life) {
+        return Ok(Changes { lines: vec![deleted(life)], ..Changes::default() });
+    }
+    let awaits_removal =
+        names_this_life || removals.trim.is_some_and(|it| it.life == life && it.seq >= transcript.oldest());
+    let earlier_life = removals.deletion.filter(|it| it.life < life);
+    let mut lines = Vec::from_iter(earlier_life.map(|it| deleted(it.life)));
+    let (Some(oldest), Some(latest)) = (conversation.exportable().next(), conversation.exportable().last())
+    else {
+        lines.extend(transcript.summary.trim.and(removal).map(|_| line::deleted(name, place)));
+        return Ok(Changes { lines, given: None, awaits_removal });
     };
-    let mut lines = Vec::from_iter(is_replaced.then(|| line::deleted(name)));
-    lines.extend((has_removal || given.through == 0).then(|| line::trimmed(name, oldest)));
-    lines.extend(conversation.lines_after(given.through.max(given.trimmed)).await?);
-    Ok((lines, Given { through: latest.seq, ..given }))
+    let given = given.filter(|_| earlier_life.is_none());
+    lines.extend((removal.is_some() || given.is_none()).then(|| line::trimmed(name, oldest, place)));
+    lines.extend(conversation.lines_after(given.map_or(0, |it| it.position.seq), Some(place)).await?);
+    Ok(Changes { lines, given: Some(conversation.cursor(latest)), awaits_removal })
 }

@@ -2,9 +2,10 @@
 //!
 //! A turn that the conversation has is passed over, so a run that has failed is repeated. Another with its id is refused.
 //! **A removal takes only imported turns,** since a follower may outlive a failover, after which the standby has the only
-//! copy of what its users write.
+//! copy of what its users write. A follower's line that a later one has overtaken is [passed over](super::fence).
 
-use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use futures_util::{StreamExt, stream};
@@ -14,15 +15,17 @@ use runnel_proto::wire::{ChannelInfo, GroupInfo};
 use runnel_proto::{Code, Error};
 use serde::{Deserialize, Serialize};
 
+use super::fence;
 use super::line::{self, Finished, Line};
 use super::records::{Appender, committing};
+use super::repeats::Strangers;
 use crate::conversation::index::{self, Listing};
 use crate::conversation::{Conversation, GONE, Want, removal};
 use crate::feed::Feed;
 use crate::io::{outgoing, refused, unless};
 use crate::json::Object;
 use crate::topic::Topic;
-use crate::transcript::{Cutoff, Cuts, Hashes, Turn};
+use crate::transcript::{Cutoff, Cuts, Hashes, Place, Turn};
 use crate::watched::lock;
 
 /// A conversation takes three round trips, so this many keep a distant cluster busy.
@@ -55,6 +58,8 @@ struct Run {
     counts: Imported,
     /// The number of the first line that may not have been applied.
     line: u64,
+    /// That of the lines which are being applied, if they are a follower's.
+    place: Option<Place>,
     listing: Option<Listing>,
     has_written: bool,
     /// It stops waiting for a holder, and losing races, at this time.
@@ -63,10 +68,11 @@ struct Run {
 
 /// A failure names the first line that may not have been applied. All before that have been.
 pub async fn import(topic: Topic, Import { lines, first_line }: Import) -> Outcome<Imported> {
-    let (mut by_name, mut failures) = (BTreeMap::<String, Vec<(u64, Line)>>::new(), BTreeMap::new());
+    let (mut by_name, mut failures) =
+        (BTreeMap::<String, Vec<(u64, Option<Place>, Line)>>::new(), BTreeMap::new());
     for (text, number) in lines.split('\n').zip(first_line..) {
         match line::parse(text, topic.io.time()) {
-            Ok(Some((name, line))) => by_name.entry(name).or_default().push((number, line)),
+            Ok(Some((name, place, line))) => by_name.entry(name).or_default().push((number, place, line)),
             Ok(None) => {}
             Err(failure) => {
                 failures.insert(number, failure);
@@ -78,7 +84,8 @@ pub async fn import(topic: Topic, Import { lines, first_line }: Import) -> Outco
     let runs = by_name.into_iter().map(|(name, lines)| async move {
         let (conversation, counts, deadline) =
             (Conversation::new(topic, &name), Imported::default(), topic.io.deadline());
-        let mut run = Run { conversation, counts, line: 0, listing: None, has_written: false, deadline };
+        let mut run =
+            Run { conversation, counts, line: 0, place: None, listing: None, has_written: false, deadline };
         let failure = run.apply(&lines).await.err().map(|failure| (run.line, failure));
         (run.counts, run.listing.map(|listing| (name, listing, run.has_written)), failure)
     });
@@ -103,11 +110,16 @@ pub async fn import(topic: Topic, Import { lines, first_line }: Import) -> Outco
     })
 }
 
-/// How many turns come before the first that has a different turn's id, and would be lost as its repeat.
-fn distinct(turns: &[(u64, &Finished)]) -> usize {
+/// The first turn that has a different turn's id, and would be lost as its repeat, with a field in which it differs.
+fn first_clash(turns: &[(u64, &Finished)]) -> Option<(usize, &'static str)> {
     let mut by_id = BTreeMap::new();
-    let clash = turns.iter().position(|&(_, turn)| !turn.repeats_line(by_id.entry(&turn.id).or_insert(turn)));
-    clash.unwrap_or(turns.len())
+    turns.iter().enumerate().find_map(|(index, &(_, turn))| match by_id.entry(&turn.id) {
+        Entry::Vacant(entry) => {
+            entry.insert(turn);
+            None
+        }
+        Entry::Occupied(earlier) => Some((index, turn.beyond(earlier.get())?)),
+    })
 }
 
 fn workers(info: &ChannelInfo) -> Option<&GroupInfo> {
@@ -148,28 +160,40 @@ impl Conversation {
 }
 
 impl Run {
-    async fn apply(&mut self, lines: &[(u64, Line)]) -> Outcome<()> {
-        for some in lines.chunk_by(|one, next| matches!((&one.1, &next.1), (Line::Turn(_), Line::Turn(_)))) {
-            (self.line, self.deadline) = (some[0].0, self.conversation.topic.io.deadline());
-            match &some[0].1 {
+    async fn apply(&mut self, lines: &[(u64, Option<Place>, Line)]) -> Outcome<()> {
+        for some in
+            lines.chunk_by(|a, b| a.1 == b.1 && matches!((&a.2, &b.2), (Line::Turn(_), Line::Turn(_))))
+        {
+            (self.line, self.place, self.deadline) =
+                (some[0].0, some[0].1, self.conversation.topic.io.deadline());
+            match &some[0].2 {
                 Line::Deleted => self.remove(None).await?,
                 Line::Trimmed(id, created_at) => self.remove(Some((id, *created_at))).await?,
                 Line::Turn(_) => {
-                    let turns = Vec::from_iter(some.iter().filter_map(|(number, line)| match line {
+                    let turns = Vec::from_iter(some.iter().filter_map(|(number, _, line)| match line {
                         Line::Turn(turn) => Some((*number, &**turn)),
                         _ => None,
                     }));
-                    let (turns, rest) = turns.split_at(distinct(&turns));
-                    let before = self.counts.stored;
-                    self.store(turns).await?;
-                    self.counts.repeated += turns.len().saturating_sub(self.counts.stored - before);
-                    if let Some(&(number, Finished { id, .. })) = rest.first() {
-                        self.line = number;
-                        let why =
-                            format!("an earlier line has the id {id:?}, with another message or answer");
-                        return Err(refused(Code::BadRequest, why));
-                    }
+                    self.store_distinct(&turns).await?;
                 }
+            }
+        }
+        Ok(())
+    }
+
+    async fn store_distinct(&mut self, mut left: &[(u64, &Finished)]) -> Outcome<()> {
+        while !left.is_empty() {
+            let (clash, before) = (first_clash(left), self.counts.stored);
+            let turns;
+            (turns, left) = left.split_at(clash.map_or(left.len(), |it| it.0));
+            self.store(turns).await?;
+            self.counts.repeated += turns.len().saturating_sub(self.counts.stored - before);
+            let Some(&(number, Finished { id, .. })) = left.first() else { break };
+            self.line = number;
+            // The earlier line may have left any other field to the import, so the stored turn decides.
+            if let Some((_, field @ ("content" | "text"))) = clash {
+                let why = format!("an earlier line has the id {id:?}, and differs in `{field}`");
+                return Err(refused(Code::BadRequest, why));
             }
         }
         Ok(())
@@ -200,6 +224,7 @@ impl Run {
         }
         if let Some(feed) = Feed::of(&conversation.topic).await? {
             feed.report(conversation, conversation.committed(), 0).await?;
+            feed.report_trim(conversation, conversation.committed()).await?;
         }
         let commit = committing(Vec::new(), conversation.transcript.position);
         unless(&[Code::WrongPosition], conversation.append(commit).await).map(drop)
@@ -226,24 +251,32 @@ impl Run {
     async fn try_to_store(&mut self, turns: &[(u64, &Finished)], most: usize, room: usize) -> Outcome<bool> {
         let info = self.load(Want::Last(0)).await?;
         let conversation = &self.conversation;
+        if conversation.has_passed(self.place).await? {
+            return self.drop_if_empty().await.map(|()| true);
+        }
         self.listing = conversation.listing();
         let archives = conversation.archives_before(u64::MAX).await?;
         let mut known =
             Hashes::set_of(archives.iter().map(|it| &it.ids).chain([&conversation.transcript.summary.ids]));
         let repeats = turns.iter().map(|&(_, turn)| (&*turn.id, turn));
         let repeats = BTreeMap::from_iter(repeats.filter(|(id, _)| known.contains(&Hashes::of(id))));
-        let differing = conversation.differing(repeats, &archives).await?;
+        let Strangers { differing, dropped } = conversation.strangers(repeats, &archives).await?;
         let half = conversation.half_imported(&info).map(|turn| turn.id.clone());
-        half.iter().for_each(|id| _ = known.remove(&Hashes::of(id)));
+        half.as_deref().iter().chain(&dropped).for_each(|id| _ = known.remove(&Hashes::of(id)));
         let (mut missing, mut refusal) = (Vec::new(), None);
         for &(number, turn) in turns {
-            if differing.contains(&*turn.id) {
-                let why = format!("a stored turn has the id {:?}, with another message or answer", turn.id);
+            if let Some(field) = differing.get(&*turn.id) {
+                let why = format!("a stored turn has the id {:?}, and differs in `{field}`", turn.id);
                 refusal = Some((number, why));
                 break;
             }
             if known.contains(&Hashes::of(&turn.id)) {
                 continue;
+            }
+            if let Some(previous) = turn.follows.as_ref().filter(|it| !known.contains(&Hashes::of(it))) {
+                refusal =
+                    Some((number, format!("it follows the turn {previous:?}, which the conversation lacks")));
+                break;
             }
             let parent = turn.parent.as_ref().and_then(Option::as_ref).filter(|_| !turn.may_lack_parent);
             if let Some(parent) = parent.filter(|parent| !known.contains(&Hashes::of(parent))) {
@@ -262,14 +295,46 @@ impl Run {
                 let why = format!("the conversation {:?} has an unfinished turn", conversation.name);
                 return Err(refused(Code::NotAvailable, why));
             }
+            // Late lines may have created the conversation since the line that says where it begins.
+            let begins = missing.first().is_some_and(|it| it.1.follows.is_none()) && self.counts.spared == 0;
+            let summary = &conversation.transcript.summary;
+            if begins && summary.count > 0 && summary.place.zip(self.place).is_some_and(|(a, b)| a != b) {
+                let why =
+                    format!("another follower has just written to the conversation {:?}", conversation.name);
+                return Err(refused(Code::NotAvailable, why));
+            }
             if !conversation.is_at_rest(&info) {
                 return self.settle(&info).await.map(|()| false);
             }
-            self.write(&missing, title, most, room).await?;
+            if self.place.is_some() && info.last.is_none() {
+                let not_after = info.time + fence::CREATION_WINDOW;
+                self.mark(None, not_after).await?;
+                if self.conversation.has_passed(self.place).await? {
+                    return self.drop_if_empty().await.map(|()| true);
+                }
+            }
+            self.write(&missing, &dropped, title, most, room).await?;
         }
         let Some((number, why)) = refusal else { return Ok(true) };
         self.line = number;
         Err(refused(Code::BadRequest, why))
+    }
+
+    /// Gives a conversation that is at rest a place, or creates an empty one.
+    async fn mark(&mut self, place: Option<Place>, not_after: u64) -> Outcome<()> {
+        let mut appender = Appender::new(&mut self.conversation, usize::MAX, usize::MAX);
+        appender.not_after = not_after;
+        appender.add(vec![fence::record_of(place)]).await?;
+        appender.flush().await
+    }
+
+    /// Deletes a conversation that was created for lines which have turned out to be late.
+    async fn drop_if_empty(&self) -> Outcome<()> {
+        let Conversation { topic, name, transcript, .. } = &self.conversation;
+        if transcript.position.seq == 1 && transcript.summary.count == 0 {
+            removal::delete_conversation(topic, name, Some(transcript.position)).await?;
+        }
+        Ok(())
     }
 
     /// A repeated line does not undo a later rename.
@@ -289,15 +354,19 @@ impl Run {
     async fn write(
         &mut self,
         turns: &[(u64, &Finished)],
+        dropped: &BTreeSet<&str>,
         title: Option<String>,
         most: usize,
         room: usize,
     ) -> Outcome<()> {
+        let place = self.place.filter(|&it| self.conversation.transcript.summary.place != Some(it));
         let mut appender = Appender::new(&mut self.conversation, most, room);
         let writing = async {
+            appender.add(Vec::from_iter(place.map(|it| fence::record_of(Some(it))))).await?;
             let mut title = title.map(|title| outgoing(Object::of_type("title").with("title", title)));
             for (index, (_, turn)) in turns.iter().enumerate() {
-                appender.add_turn(turn, title.take_if(|_| index + 1 == turns.len())).await?;
+                let title = title.take_if(|_| index + 1 == turns.len());
+                appender.add_turn(turn, title, dropped.contains(&*turn.id)).await?;
             }
             appender.add(Vec::from_iter(title)).await?;
             appender.flush().await
@@ -319,38 +388,63 @@ impl Run {
 
     /// Removes the turns before the one with this id and this `created_at`, or all if there is no such turn.
     async fn remove(&mut self, oldest: Option<(&str, u64)>) -> Outcome<()> {
+        let mut is_buried = self.place.is_none();
         loop {
-            let info = self.load(Want::All).await?;
-            let conversation = &self.conversation;
-            let Conversation { topic, name, transcript, .. } = conversation;
-            let mut turns = transcript.turns.values();
-            let kept =
-                turns.clone().find(|turn| Some((&*turn.id, turn.created_at)) == oldest).map(|turn| turn.seq);
-            let half = conversation.half_imported(&info);
-            if transcript.position.life == 0 {
-                // A deletion may have failed before this.
-                return if oldest.is_none() { index::unlist(topic, name).await } else { Ok(()) };
-            } else if kept.is_some() && kept == transcript.turns.keys().next().copied() {
-                // The broker drops a trim's records only once they are committed, and a standby may have no worker.
-                let is_owed = transcript.summary.trim.is_some_and(|trim| trim.seq > conversation.committed());
-                if !is_owed || transcript.current().is_some() {
-                    return Ok(());
-                }
-                self.settle(&info).await?;
-            } else if turns.any(|turn| !turn.is_imported && half.is_none_or(|half| half.seq != turn.seq)) {
-                self.counts.spared += 1;
+            let step = self.try_to_remove(oldest, &mut is_buried).await;
+            if unless(&[Code::WrongPosition], unless(GONE, step))?.flatten() == Some(true) {
                 return Ok(());
-            } else if let Some(kept) = kept {
-                let trimmed = conversation.trim(Cuts::new(Cutoff::Before(kept), transcript)).await;
-                match unless(&[Code::WrongPosition], unless(GONE, trimmed))?.flatten() {
-                    Some(trimmed) if trimmed.turns == 0 => return Ok(()),
-                    trimmed => self.counts.removed += usize::from(trimmed.is_some()),
-                }
-            } else {
-                removal::delete_conversation(topic, name).await?;
-                (self.listing, self.counts.removed) = (None, self.counts.removed + 1);
-                return index::unlist(topic, name).await;
             }
         }
+    }
+
+    /// Says whether it is done. Its first change to the conversation requires the position at which it has read that.
+    async fn try_to_remove(&mut self, oldest: Option<(&str, u64)>, is_buried: &mut bool) -> Outcome<bool> {
+        let info = self.load(Want::All).await?;
+        let conversation = &self.conversation;
+        let Conversation { topic, name, transcript, .. } = conversation;
+        let places = transcript.summary.place.zip(self.place);
+        let is_replaced = places.is_some_and(|(stored, own)| stored.is_of_another_life(own));
+        let mut turns = transcript.turns.values();
+        let kept = turns.clone().find(|turn| !is_replaced && Some((&*turn.id, turn.created_at)) == oldest);
+        let (kept, half) = (kept.map(|turn| turn.seq), conversation.half_imported(&info));
+        // A late trim of the same life takes only what the source has lost too.
+        let is_late = match places {
+            Some((stored, own)) if oldest.is_some() => own.is_before(stored) || own == stored,
+            Some((stored, own)) => !stored.is_before(own),
+            None => transcript.position.life != 0 && conversation.has_passed(self.place).await?,
+        };
+        if is_late && kept.is_none() || oldest.is_some() && transcript.position.life == 0 {
+            return Ok(true);
+        } else if kept.is_some() && kept == transcript.turns.keys().next().copied() {
+            // The broker drops a trim's records only once they are committed, and a standby may have no worker.
+            let is_owed = transcript.summary.trim.is_some_and(|trim| trim.seq > conversation.committed());
+            if !is_owed || transcript.current().is_some() {
+                return Ok(true);
+            }
+            self.settle(&info).await?;
+        } else if turns.any(|turn| !turn.is_imported && half.is_none_or(|half| half.seq != turn.seq)) {
+            self.counts.spared += 1;
+            return Ok(true);
+        } else if kept.is_some() && self.place.is_some() && !is_late {
+            match conversation.is_at_rest(&info) {
+                true => self.mark(self.place, 0).await?,
+                false => self.settle(&info).await?,
+            }
+        } else if let Some(kept) = kept {
+            let trimmed = conversation.trim(Cuts::new(Cutoff::Before(kept), transcript)).await?;
+            self.counts.removed += usize::from(trimmed.turns > 0);
+            return Ok(trimmed.turns == 0);
+        } else if let Some(place) = self.place.filter(|_| !*is_buried) {
+            fence::bury(topic, name, place).await?;
+            *is_buried = true;
+        } else {
+            if transcript.position.life != 0 {
+                removal::delete_conversation(topic, name, Some(transcript.position)).await?;
+                (self.listing, self.counts.removed) = (None, self.counts.removed + 1);
+            }
+            // An earlier deletion may have failed before this.
+            return index::unlist(topic, name).await.map(|()| true);
+        }
+        Ok(false)
     }
 }

@@ -1,6 +1,6 @@
 //! One line of an export.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use runnel_client_core::Outcome;
 use runnel_proto::Code;
@@ -9,14 +9,17 @@ use serde_json::value::RawValue;
 
 use crate::conversation::Conversation;
 use crate::io::refused;
-use crate::json::{Json, Object};
+use crate::json::{Json, Object, from_line, to_line};
 use crate::topic::{check_conversation, check_label};
-use crate::transcript::{Answer, Begun, Origin, Part, Reason, Resumed, Status, Turn, Usage};
+use crate::transcript::{Answer, Begun, Origin, Part, Place, Reason, Resumed, Status, Turn, Usage};
 
 /// From 1973 to 5138. A time outside these is in seconds or in microseconds.
 const MILLISECONDS: std::ops::Range<u64> = 100_000_000_000..100_000_000_000_000;
 /// A turn that was read has these too, and they say nothing of a finished one.
 const IGNORED: [&str; 5] = ["cursor", "until", "wait", "stopping", "lacks_results"];
+
+/// A line without one of these says nothing of it.
+const WITH_DEFAULTS: [&str; 5] = ["status", "attempt", "created_at", "started_at", "ended_at"];
 
 pub enum Line {
     Turn(Box<Finished>),
@@ -43,33 +46,36 @@ pub struct Finished {
     pub error: Option<Reason>,
     pub origin: Origin,
     pub title: Option<String>,
+    /// The turn before it in a follower's source, which the conversation must have.
+    pub follows: Option<String>,
+    /// Which of [`WITH_DEFAULTS`] the line has.
+    pub given: BTreeSet<&'static str>,
 }
 
-/// Node's and Python's readers of lines also split at these characters, which JSON has only in strings.
-fn finish(line: Object) -> String {
-    let escape =
-        |line: String, it: &str, escape| if line.contains(it) { line.replace(it, escape) } else { line };
-    let line = escape(line.finish(), "\u{85}", r"\u0085");
-    escape(escape(line, "\u{2028}", r"\u2028"), "\u{2029}", r"\u2029")
+pub fn deleted(name: &str, place: Place) -> String {
+    to_line(Object::of_type("deleted").with("conversation", name).with("place", place).finish())
 }
 
-pub fn deleted(name: &str) -> String {
-    finish(Object::of_type("deleted").with("conversation", name))
+pub fn trimmed(name: &str, oldest: &Turn, place: Place) -> String {
+    let line = Object::of_type("trimmed").with("conversation", name).with("place", place);
+    to_line(line.with("id", &oldest.id).with("created_at", oldest.created_at).finish())
 }
 
-pub fn trimmed(name: &str, oldest: &Turn) -> String {
-    let line = Object::of_type("trimmed").with("conversation", name);
-    finish(line.with("id", &oldest.id).with("created_at", oldest.created_at))
+/// What a turn's line says besides the turn.
+pub struct Setting<'a> {
+    pub may_lack_parent: bool,
+    pub title: Option<&'a str>,
+    /// Only a follower's lines have these.
+    pub place: Option<Place>,
+    pub follows: Option<&'a str>,
 }
 
-pub fn of_turn(
-    conversation: &Conversation,
-    turn: &Turn,
-    may_lack_parent: bool,
-    title: Option<&str>,
-) -> String {
+pub fn of_turn(conversation: &Conversation, turn: &Turn, setting: Setting) -> String {
+    let Setting { may_lack_parent, title, place, follows } = setting;
     let parts = &*conversation.visible_parts(turn);
     let line = (Object::of_type("turn").with("conversation", &conversation.name))
+        .with_some("place", place)
+        .with_some("follows", follows)
         .with_some("title", title)
         .with("id", &turn.id)
         .with("parent", &turn.parent)
@@ -92,7 +98,7 @@ pub fn of_turn(
         .with("started_at", turn.started_at)
         .with("ended_at", turn.ended_at);
     // The command line finds this at a line's end.
-    finish(line.with_flag("lacks_results", lacks_results))
+    to_line(line.with_flag("lacks_results", lacks_results).finish())
 }
 
 /// The fields that have yet to be taken.
@@ -169,6 +175,9 @@ impl<'a> Unread<'a> {
     }
 
     fn take_turn(&mut self, now: u64) -> Outcome<Finished> {
+        let given =
+            WITH_DEFAULTS.into_iter().filter(|&name| self.0.get(name).is_some_and(|it| it.get() != "null"));
+        let given = given.collect();
         let status = match self.take("status").map(|it| it.unwrap_or(Status::Completed)) {
             Ok(it @ (Status::Completed | Status::Stopped | Status::Interrupted | Status::Failed)) => it,
             _ => return bad("`status` must be completed, stopped, interrupted or failed"),
@@ -194,22 +203,26 @@ impl<'a> Unread<'a> {
             error: self.take("error")?,
             origin: self.take_origin(now)?,
             title,
+            follows: self.take("follows")?,
+            given,
         })
     }
 }
 
-/// Gives the line with its conversation's name, or nothing if it is blank. A turn without times is of `now`.
-pub fn parse(text: &str, now: u64) -> Outcome<Option<(String, Line)>> {
+/// Gives the line with its conversation's name and its place, or nothing if it is blank. A turn without times is of `now`.
+pub fn parse(text: &str, now: u64) -> Outcome<Option<(String, Option<Place>, Line)>> {
     // Files that have been joined have a byte-order mark at the start of each.
     let text = text.trim_start_matches('\u{feff}');
     if text.trim().is_empty() {
         return Ok(None);
     }
-    let mut fields = Unread(serde_json::from_str(text).or_else(|error| {
+    let text = from_line(text);
+    let mut fields = Unread(serde_json::from_str(&text).or_else(|error| {
         bad(format!("each line must be one JSON object: {} at column {}", cause(&error), error.column()))
     })?);
     let name: String = fields.require("conversation")?;
     check_conversation(&name)?;
+    let place = fields.take("place")?;
     let line = match fields.take::<String>("type")?.as_deref() {
         None | Some("turn") => Line::Turn(Box::new(fields.take_turn(now)?)),
         Some("trimmed") => Line::Trimmed(fields.require("id")?, fields.require("created_at")?),
@@ -218,6 +231,6 @@ pub fn parse(text: &str, now: u64) -> Outcome<Option<(String, Line)>> {
     };
     match fields.0.keys().next() {
         Some(unknown) => bad(format!("the field {unknown:?} is unknown, and would be lost")),
-        None => Ok(Some((name, line))),
+        None => Ok(Some((name, place, line))),
     }
 }

@@ -25,9 +25,10 @@ fn bytes_of(record: &Send) -> usize {
 
 impl Finished {
     /// `previous` is the id of the conversation's last turn. An answer's pieces have at most `room` bytes.
-    fn to_records(&self, previous: &Option<String>, room: usize) -> Vec<Send> {
+    fn to_records(&self, previous: &Option<String>, room: usize, is_again: bool) -> Vec<Send> {
         let of_type = |kind| Object::of_type(kind).with("id", &self.id);
         let message = of_type("message").with_raw("content", &[self.content.get()]).with("importing", true);
+        let message = message.with_flag("again", is_again);
         let parent = self.parent.as_ref().filter(|it| *it != previous);
         let with_parent = message.clone().with_some("parent", parent);
         // The largest message that can be sent leaves no room for a parent, which a `start` can give too.
@@ -81,6 +82,8 @@ pub struct Appender<'a> {
     max_record_bytes: usize,
     room: usize,
     pub stored_turns: usize,
+    /// That of its appends.
+    pub not_after: u64,
 }
 
 impl<'a> Appender<'a> {
@@ -95,12 +98,13 @@ impl<'a> Appender<'a> {
             max_record_bytes,
             room,
             stored_turns: 0,
+            not_after: 0,
         }
     }
 
     /// The title goes ahead of the turn's `end`, since a repeat of a turn that is stored would not bring it.
-    pub async fn add_turn(&mut self, turn: &Finished, title: Option<Send>) -> Outcome<()> {
-        let mut records = turn.to_records(&self.conversation.transcript.summary.last_id, self.room);
+    pub async fn add_turn(&mut self, turn: &Finished, title: Option<Send>, is_again: bool) -> Outcome<()> {
+        let mut records = turn.to_records(&self.conversation.transcript.summary.last_id, self.room, is_again);
         records.splice(1..1, title);
         let most = self.max_record_bytes;
         if records.iter().any(|record| message_bytes(&record.body, &record.headers) > most) {
@@ -146,8 +150,8 @@ impl<'a> Appender<'a> {
 
     pub async fn flush(&mut self) -> Outcome<()> {
         if !self.unsent.is_empty() {
-            let appended =
-                self.conversation.append(committing(std::mem::take(&mut self.unsent), self.last)).await?;
+            let append = committing(std::mem::take(&mut self.unsent), self.last);
+            let appended = self.conversation.append(Append { not_after: self.not_after, ..append }).await?;
             self.last = appended.end.unwrap_or_default();
             (self.conversation.transcript.position, self.conversation.generation) =
                 (self.last, appended.generation);
