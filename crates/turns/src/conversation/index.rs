@@ -29,6 +29,7 @@ use runnel_proto::{Code, Position};
 use serde::{Deserialize, Serialize};
 
 use super::removal::delete_channel;
+use super::transfer::fence::TOMBSTONES;
 use super::writes::MAX_RACES;
 use super::{Conversation, GONE, Want, memory};
 use crate::io::{outgoing, refused, unless};
@@ -418,7 +419,7 @@ pub async fn compact_all(topic: Topic) -> Outcome<Compacted> {
     let began = topic.io.inspect(topic.channel(TURNS_INDEX)).await.map(|info| info.time);
     let folder_of = |channel: ChannelInfo| {
         let folder = str::from_utf8(&channel.name).ok()?.strip_suffix(TURNS_INDEX)?;
-        Some((folder.to_owned(), channel.last_cold.is_some()))
+        (!folder.starts_with(TOMBSTONES)).then(|| (folder.to_owned(), channel.last_cold.is_some()))
     };
     let (topic, folders) = (&topic, topic.io.pick_channels(&topic.name, "", false, folder_of).await?);
     // One folder's failure keeps no name in another. But while the bucket fails, each read from it takes seconds to be refused.
