@@ -15,6 +15,8 @@ import runnel
 from runnel.testing import LocalCluster
 from runnel.turns import Handler, Turns, TurnState
 
+pytest.register_assert_rewrite("parity")
+
 # With its old tracing on, a2a-sdk warns when it is imported.
 os.environ["OTEL_INSTRUMENTATION_A2A_SDK_ENABLED"] = "false"
 # The OpenAI Agents SDK would send its traces to OpenAI.
@@ -82,6 +84,11 @@ async def model(monkeypatch: pytest.MonkeyPatch) -> AsyncIterator[StandIn]:
 @pytest.fixture
 async def turns(client: runnel.Client) -> Turns:
     return await Turns.open(client, f"turns-{uuid.uuid4().hex}")
+
+
+@pytest.fixture
+def new_turns(client: runnel.Client) -> Callable[[], Awaitable[Turns]]:
+    return lambda: Turns.open(client, f"turns-{uuid.uuid4().hex}")
 
 
 @contextlib.asynccontextmanager

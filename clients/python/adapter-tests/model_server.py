@@ -18,6 +18,8 @@ from fastapi.responses import StreamingResponse
 Json = dict[str, Any]
 # In a response, this makes the model fall silent for good.
 HANG = object()
+# Frameworks make clients that nobody closes, and those must keep no connection.
+_CLOSE = {"Connection": "close"}
 
 
 @dataclass(frozen=True)
@@ -63,9 +65,11 @@ class StandIn:
     async def _respond(self, api: str, request: Request) -> StreamingResponse:
         self.requests.append(await request.json())
         if self.refused and self.refused in json.dumps(self.requests[-1]):
-            raise HTTPException(400)
+            raise HTTPException(400, headers=_CLOSE)
         if isinstance(pieces := self.script.pop(0), Limited):
-            raise HTTPException(429, headers={"Retry-After": pieces.retry_after, "Retry-After-Ms": "1"})
+            raise HTTPException(
+                429, headers=_CLOSE | {"Retry-After": pieces.retry_after, "Retry-After-Ms": "1"}
+            )
         events = {"responses": _responses, "chat/completions": _completions}[api](pieces)
 
         async def lines() -> AsyncIterator[str]:
@@ -76,7 +80,7 @@ class StandIn:
             finally:
                 self.open_responses -= 1
 
-        return StreamingResponse(lines(), media_type="text/event-stream", headers={"Connection": "close"})
+        return StreamingResponse(lines(), media_type="text/event-stream", headers=_CLOSE)
 
 
 async def _responses(pieces: list[Any]) -> AsyncIterator[Json]:

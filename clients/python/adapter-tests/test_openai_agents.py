@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import asyncio
 import contextlib
+import threading
 from collections.abc import AsyncIterator
 from functools import partial
 from typing import Any
@@ -12,15 +13,20 @@ from unittest.mock import ANY
 import pytest
 from agents import (
     Agent,
+    GuardrailFunctionOutput,
+    ImageGenerationTool,
     LocalShellTool,
     OpenAIChatCompletionsModel,
     RunConfig,
+    RunContextWrapper,
     RunHooks,
     ToolGuardrailFunctionOutput,
     ToolOutputGuardrail,
     ToolOutputImage,
+    WebSearchTool,
     function_tool,
     handoff,
+    input_guardrail,
 )
 from conftest import PATIENCE, Spawn, answering, latest, until
 from model_server import HANG, StandIn, call
@@ -353,8 +359,10 @@ async def test_a_stop_leaves_a_finished_parallel_call_in_the_history(turns: Turn
         await asyncio.wait_for(see_result(events), PATIENCE)
         await until(lambda: hooks.count == 3)
         await latest(turns, id=await turns.send("c", "Done?", when_busy="interrupt"), status="completed")
-    made, output = (item for item in model.requests[1]["input"] if "call_id" in item)
+    made, cut, output, note = (item for item in model.requests[1]["input"] if "call_id" in item)
     assert made["arguments"] == '{"order": 7}' and "receipt" in output["output"]
+    assert (output["call_id"], note["call_id"]) == (made["call_id"], cut["call_id"])
+    assert cut["arguments"] == '{"order": -1}' and "may have had its effect" in note["output"]
 
 
 @pytest.mark.parametrize("way", ["tool", "approved tool", "handoff"])
@@ -513,3 +521,86 @@ async def test_a_response_without_deltas_is_the_answer(turns: Turns, model: Stan
     async with answering(turns, partial(run, Shop().agent)):
         await turns.send("c", "Where is it?")
         await latest(turns, status="completed", text="Shipped.")
+
+
+async def test_hosted_calls_and_reasoning_reach_readers_and_later_turns(turns: Turns, model: StandIn) -> None:
+    items = [
+        {"type": "reasoning", "id": "rs", "summary": [], "encrypted_content": "sealed"},
+        {
+            "type": "web_search_call",
+            "id": "ws",
+            "status": "completed",
+            "action": {"type": "search", "query": "q"},
+        },
+        {"type": "image_generation_call", "id": "ig", "status": "completed", "result": "AAAA"},
+    ]
+    agent = Shop(needs_approval=True).agent
+    agent.tools += [WebSearchTool(), ImageGenerationTool({"type": "image_generation"})]
+    model.script = [[*items, "Here it is.", call("1", "refund", order=7)], ["Done."], ["Welcome."]]
+    async with answering(turns, partial(run, agent)):
+        await turns.send("c", "Draw it")
+        live = await latest(turns, status="waiting")
+        await decide(turns, 7, True)
+        replayed = await latest(turns, status="completed")
+        await latest(turns, id=await turns.send("c", "Thanks"), status="completed")
+    assert replayed["parts"][: len(live["parts"])] == live["parts"]
+    assert [it["name"] for it in live["parts"] if "name" in it] == [
+        "web_search",
+        "image_generation",
+        "refund",
+    ]
+    image = {"type": "image", "source": {"type": "data", "value": "AAAA", "mimeType": "image/png"}}
+    assert {"type": "media", "content": [image]} in live["parts"] and "sealed" not in str(replayed)
+    own, later = ([it | {"call_id": None} for it in request["input"]] for request in model.requests[1:])
+    assert later[: len(own)] == own
+
+
+async def test_reasoning_that_is_refused_fails_no_later_turn(turns: Turns, model: StandIn) -> None:
+    reasoning = {"type": "reasoning", "id": "rs", "summary": [], "encrypted_content": "sealed"}
+    model.script, model.refused = [[reasoning, "One."], ["Two."]], "sealed"
+    async with answering(turns, partial(run, Shop().agent)):
+        for text in ("One.", "Two."):
+            await latest(turns, id=await turns.send("c", "?"), status="completed", text=text)
+    assert "One." in str(model.requests[-1]["input"])
+
+
+async def test_nothing_is_shown_or_run_before_the_input_has_passed(turns: Turns, model: StandIn) -> None:
+    @input_guardrail
+    async def screen(*_: Any) -> GuardrailFunctionOutput:
+        await latest(turns, usage={"input_tokens": 10, "output_tokens": 1})
+        return GuardrailFunctionOutput(None, True)
+
+    shop = Shop()
+    model.script = [["It is 4111.", call("1", "refund", order=7)]]
+    async with answering(turns, partial(run, shop.agent.clone(input_guardrails=[screen]))):
+        await turns.send("c", "?")
+        await latest(turns, status="failed", parts=[], usage={"input_tokens": 10, "output_tokens": 1})
+    assert not shop.refunds
+
+
+async def test_a_change_that_cannot_be_stored_fails_the_turn_before_the_next_tool(
+    turns: Turns, model: StandIn, caplog: pytest.LogCaptureFixture
+) -> None:
+    @function_tool
+    async def lock(ctx: RunContextWrapper[dict[str, Any]]) -> None:
+        ctx.context["held"] = threading.Lock()
+
+    shop = Shop(needs_approval=True)
+    agent = shop.agent.clone(tools=[*shop.agent.tools, lock])
+    model.script = [[call("1", "lock")], [call("2", "refund", order=7)]]
+    async with answering(turns, lambda turn: run(agent, turn, context={})):
+        await turns.send("c", "Refund it")
+        await decide(turns, 7, True)
+        await latest(turns, status="failed")
+    assert not shop.refunds and "held has changed, and a lock can't be stored" in caplog.text
+
+
+async def test_a_tool_that_has_tripped_its_guardrail_stays_in_the_history(
+    turns: Turns, model: StandIn
+) -> None:
+    guardrail: Any = ToolOutputGuardrail(lambda _: ToolGuardrailFunctionOutput.raise_exception())
+    model.script = [[call("1", "refund", order=7)], ["Perhaps."]]
+    async with answering(turns, partial(run, Shop(tool_output_guardrails=[guardrail]).agent)):
+        for status in ("failed", "completed"):
+            await latest(turns, id=await turns.send("c", "?"), status=status)
+    assert "may have had its effect" in model.requests[1]["input"][2]["output"]

@@ -9,10 +9,11 @@ from __future__ import annotations
 import contextlib
 import itertools
 import json
+import sys
 import uuid
 from collections.abc import AsyncGenerator, AsyncIterator, Callable, Collection, Iterator
 from datetime import datetime
-from typing import Any
+from typing import TYPE_CHECKING, Any
 
 from ag_ui.core import BaseEvent, RunAgentInput, StateSnapshotEvent
 from pydantic import TypeAdapter
@@ -27,8 +28,12 @@ from ._langgraph import GraphRun
 from ._langgraph_remote import is_graph_state
 from ._langgraph_remote_media import with_media_after_results
 from ._langgraph_replies import at_most_once
+from ._model_errors import causes_of, status_of
 from ._rate_limits import postpone_if_limited
 from ._runs import Run
+
+if TYPE_CHECKING:
+    from ._pydantic_ai import PydanticRun
 
 Agent = Callable[[RunAgentInput], AsyncIterator[BaseEvent]]
 
@@ -132,6 +137,8 @@ class _Thread:
             graph = GraphRun(self._checkpoint, resumes=bool(self._id))
             reader = Reader(turn, request, self._parts, state, self._messages, graph.unfinished)
             events = graph.events(self._agent, request)
+            if pydantic := self._pydantic_run(step):
+                events = pydantic.events(events, request)
             if self._steps and turn.steps[self._steps[-1]].get("is_remote_graph"):
                 events = at_most_once(turn, step, events)
             try:
@@ -142,6 +149,11 @@ class _Thread:
                     if (begun := places & graph.remote_tasks.begun) != repeated:
                         repeated = begun
                         self._parts[:] = [it for run in self._steps for it in _stored_parts(turn, run, begun)]
+                    if pydantic and pydantic.is_used:
+                        # Its responses are billed as they end.
+                        reader.adds_usage = False
+                        for part in reader.add(pydantic.take_parts()):
+                            yield part
                     for part in reader.take(event):
                         yield part
                 break
@@ -150,8 +162,17 @@ class _Thread:
             except Exception as error:
                 for part in reader.end():
                     yield part
-                if not reader.may_have_run_tools:
-                    postpone_if_limited(error, turn.attempt)
+                would_repeat_tools = reader.may_have_run_tools
+                if pydantic and pydantic.is_used:
+                    would_repeat_tools = pydantic.would_repeat_tools
+                    if isinstance(pydantic.error, Fail | Postpone):
+                        raise pydantic.error from None
+                    error.__cause__ = error.__cause__ or pydantic.error
+                if not would_repeat_tools:
+                    await postpone_if_limited(error, turn)
+                # An outage says nothing of the images, and an answer without them might be wrong.
+                if any((status_of(it) or 0) >= 500 for it in causes_of(error)):
+                    raise
                 if self.resume or any(it["type"] != "ag_ui" for it in reader.parts) or not self._drop_media():
                     raise
                 has_given_failed_parts = bool(reader.parts)
@@ -175,6 +196,19 @@ class _Thread:
         if turn._attempt and (has_given_failed_parts or repeated or reader.has_given_wrong_parts()):
             raise Restart
 
+    def _pydantic_run(self, step: str) -> PydanticRun | None:
+        """Pydantic AI need not be installed, and takes a second to import."""
+        if "pydantic_ai" not in sys.modules:
+            return None
+        from ._pydantic_ai import PydanticRun
+
+        return PydanticRun(self._turn, step, self._steps, self._earlier_parts() + self._parts)
+
+    def _earlier_parts(self) -> list[Part]:
+        """A failed turn's own messages are left out like its images, as they may be why."""
+        turns = [it for it in self._turn.history if self._has_earlier_media and it["status"] != "failed"]
+        return [part for it in turns for part in _content.of_earlier_turn(it)[1]]
+
     def _may_differ_from_pages(self) -> bool:
         """Pages have had the changes of state of a run that was cut short, and the agent goes on without."""
         was_cut_short = any(it["status"] != "completed" for it in self._turn.history[-1:])
@@ -182,8 +216,9 @@ class _Thread:
 
     def _drop_media(self) -> bool:
         """An image that the model refuses must not fail every later turn. Says whether there was any."""
+        has_own_messages = any(it["type"] == _parts.OWN_MESSAGE for it in self._earlier_parts())
         earlier, self._has_earlier_media = self._history(), False
-        return self._history() != earlier
+        return has_own_messages or self._history() != earlier
 
     def _history(self) -> list[Json]:
         messages: list[Json] = []
@@ -265,8 +300,16 @@ async def _resolve(turn: Turn, name: str, interrupt: dict[str, Any], timeout: Du
     expiry = interrupt.get("expiresAt")
     until = TypeAdapter(datetime).validate_python(expiry) if expiry else timeout
     reply = await turn.wait(name, interrupt, timeout=until)
+    wants_approval = (interrupt.get("responseSchema") or {}).get("required") == ["approved"]
+    if reply is not None and wants_approval and not isinstance(_approval_in(reply), bool):
+        # A reply can't be taken back, so one that does not fit must not fail the turn. Only `true` approves.
+        reply = {"approved": reply is True}
     status = "cancelled" if reply is None else "resolved"
     return {"interruptId": interrupt["id"], "status": status, "payload": reply}
+
+
+def _approval_in(reply: Any) -> Any:
+    return reply.get("approved") if isinstance(reply, dict) else None
 
 
 def _messages_of(id: str, content: Any, parts: list[Part]) -> list[Json]:

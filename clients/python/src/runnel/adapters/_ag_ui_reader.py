@@ -16,7 +16,7 @@ from ..turns import Fail, Part, Turn
 from . import _parts
 from ._ag_ui_state import FIELDS, Json, State
 from ._messages import Messages
-from ._rate_limits import postpone_if_reported
+from ._rate_limits import ReportedError
 
 # In a run's own parts: the id of the agent's message. The answer's parts do not have it.
 MESSAGE = "message_id"
@@ -51,6 +51,7 @@ class Reader:
         self.parts: list[Part] = []
         # None until the run has finished.
         self.interrupts: list[Json] | None = None
+        self.adds_usage = True
         self._given: list[Part] = []
         # The parts of text and reasoning, by their types and messages' ids, and those that have not ended.
         self._texts: dict[tuple[str, str], Part] = {}
@@ -78,6 +79,11 @@ class Reader:
         self._has_begun = True
         self._given += (parts := [*self._end_chunks(event), *self._parts_of(event)])
         return parts
+
+    def add(self, parts: list[Part]) -> list[Part]:
+        """Takes parts that no event stands for."""
+        self._given += (given := [it for part in parts for it in self._add(part)])
+        return given
 
     def end(self) -> list[Part]:
         """Gives what has been held back."""
@@ -125,10 +131,8 @@ class Reader:
                 self._finish(_as_json(event).get("outcome") or {})
             case "RUN_ERROR":
                 self._add_usage(event)
-                if not self.may_have_run_tools:
-                    postpone_if_reported(event.code, event.message, self._turn.attempt)
                 # Frameworks put their exceptions' text here, which readers are not to see.
-                raise RuntimeError(f"the agent has failed: {event.message}")
+                raise ReportedError(event.code, event.message)
             case _ if kind in FIELDS:
                 self._has_legacy_interrupt |= kind == "CUSTOM" and event.name == "on_interrupt"
                 yield from self._add_event(_as_json(event))
@@ -143,7 +147,7 @@ class Reader:
         self.interrupts = outcome.get("interrupts", [])
 
     def _add_usage(self, event: Any) -> None:
-        for usage in event.usage or []:
+        for usage in (event.usage or []) if self.adds_usage else []:
             self._turn.add_usage(input_tokens=usage.input_tokens or 0, output_tokens=usage.output_tokens or 0)
 
     def _add(self, part: Part) -> Iterator[Part]:

@@ -6,11 +6,13 @@ Content is a list of items in the form of AG-UI, LangChain or OpenAI's APIs. Any
 from __future__ import annotations
 
 import json
+from collections.abc import Callable
 from dataclasses import dataclass
 from typing import Any
 
 from ..turns import Fail, Part, TurnState
-from ._parts import as_text, for_model
+from ._model_errors import causes_of, status_of
+from ._parts import as_text, for_model, with_cut_calls
 
 # The field of LangChain's blocks for each type of AG-UI's `source`.
 _LANGCHAIN_FIELDS = {"data": "base64", "url": "url", "file": "file_id"}
@@ -36,9 +38,11 @@ class _Media:
         return f"[The {self.kind}{link} is left out.]"
 
 
-def of_earlier_turn(turn: TurnState) -> tuple[Any, list[Part]]:
+def of_earlier_turn(
+    turn: TurnState, may_have_run: Callable[[str], bool] | None = None
+) -> tuple[Any, list[Part]]:
     """Its message and its parts for a model. A failed turn's images are left out, as they may be why."""
-    content, parts = turn["content"], for_model(turn["parts"])
+    content, parts = turn["content"], for_model(with_cut_calls(turn, may_have_run))
     if turn["status"] != "failed":
         return content, parts
     parts = [it | {"result": without_media(it["result"])} if "result" in it else it for it in parts]
@@ -64,9 +68,13 @@ def for_langchain(value: Any) -> Any:
     return [{"type": "text", "text": it} if isinstance(it, str) else _langchain_block(it) for _, it in items]
 
 
+def has_media(value: Any) -> bool:
+    return any(isinstance(parsed, _Media) for _, parsed in _parse(value) or [])
+
+
 def is_refusal(error: BaseException) -> bool:
     """Whether it has a status with which a provider refuses a request's content."""
-    return getattr(error, "status_code", None) in (400, 404, 413, 415, 422)
+    return any(status_of(it) in (400, 404, 413, 415, 422) for it in causes_of(error))
 
 
 def without_media(value: Any) -> Any:

@@ -6,7 +6,6 @@ By itself it waits for all calls of a response, so a stop would hide a call that
 from __future__ import annotations
 
 import contextlib
-from collections.abc import Awaitable, Callable
 from typing import Any
 
 from agents import (
@@ -20,17 +19,12 @@ from agents import (
 )
 from agents.lifecycle import RunHooksBase
 
-from ..turns import Part
-
 
 class EarlyResults:
-    """Give the runner `hooks`, and set `stream` to what it returns. `note` gets each call's id and result."""
+    """Give the runner `hooks`, and set `stream` to what it returns."""
 
-    def __init__(
-        self, given: RunHooks[Any] | None, note: Callable[[FunctionTool, str, Any], Awaitable[None]]
-    ) -> None:
-        self._given, self._note = given or RunHooks(), note
-        self._open_calls: list[str] = []
+    def __init__(self, given: RunHooks[Any] | None) -> None:
+        self._given = given or RunHooks()
         self.stream: RunResultStreaming
         self.hooks: RunHooks[Any] = RunHooks()
         passed_on = {
@@ -38,21 +32,9 @@ class EarlyResults:
         }
         vars(self.hooks).update(passed_on, on_tool_end=self._on_tool_end)
 
-    def is_new(self, chunk: Part) -> bool:
-        """Takes each chunk of the stream, and says no to the second copy of a result."""
-        match chunk:
-            case {"type": "tool_call", "id": id}:
-                self._open_calls.append(id)
-            case {"type": "tool_result", "id": id}:
-                if id not in self._open_calls:
-                    return False
-                self._open_calls.remove(id)
-        return True
-
     async def _on_tool_end(self, context: Any, agent: Any, tool: Any, result: Any) -> None:
         """The result has passed the tool's guardrails, which the one in its step has not."""
         if isinstance(tool, FunctionTool):
-            await self._note(tool, context.tool_call_id, result)
             # An error's text need not fit the tool's schema. That result then comes with the others.
             with contextlib.suppress(UserError):
                 output = ItemHelpers.tool_call_output_item(

@@ -185,7 +185,7 @@ def _mended(messages: Sequence[BaseMessage], turn_id: str) -> list[BaseMessage]:
 
 
 def _messages_in(turn: TurnState) -> list[BaseMessage]:
-    content, parts = _content.of_earlier_turn(turn)
+    content, parts = _content.of_earlier_turn(turn, lambda _: False)
     messages: list[BaseMessage] = [_asked(content, turn["id"])]
     for index, part in enumerate(parts):
         if not _parts.is_break(part):

@@ -2,12 +2,15 @@
 
 from __future__ import annotations
 
+import functools
+import hashlib
 import itertools
 import json
-from collections.abc import Iterator
+import re
+from collections.abc import Callable, Iterator
 from typing import Any
 
-from ..turns import Part
+from ..turns import Part, TurnState
 
 # The type of the part that keeps an AG-UI agent's state for its next turn. Readers do not get that `result`.
 STATE = "agent_state"
@@ -15,9 +18,14 @@ STATE = "agent_state"
 USER_MESSAGE = "agent_user_message"
 # The same for the state of a graph that `langgraph.run` runs.
 GRAPH_STATE = "langgraph_state"
-PRIVATE = (STATE, USER_MESSAGE, GRAPH_STATE)
+# The same for a framework's own message, where that has more than the other parts can say.
+OWN_MESSAGE = "agent_message"
+PRIVATE = (STATE, USER_MESSAGE, GRAPH_STATE, OWN_MESSAGE)
+# The fields that mark a call which the provider has made itself, and an answer that no model has written.
+HOSTED, FROM_TOOL = "hosted", "from_tool"
 # What a model is given for a call that has no result.
 NOT_RUN = "The tool was not run."
+CUT_SHORT = "The call was cut short, and may have had its effect."
 
 
 def approves(reply: Any) -> bool:
@@ -51,6 +59,16 @@ def tool_result(id: str, result: Any) -> Part:
     return {"type": "tool_result", "id": id, "result": result}
 
 
+def media(content: list[Any]) -> Part:
+    """Images or files of the answer itself, as AG-UI's content."""
+    return {"type": "media", "content": content}
+
+
+def call_digest(id: str) -> str:
+    """Ends the names of a call's steps. Some providers' ids are longer than a name may be."""
+    return hashlib.sha256(id.encode()).hexdigest()[:24]
+
+
 def as_text(value: Any) -> str:
     """Half of a surrogate pair becomes U+FFFD, since no model's client can send it."""
     text = value if isinstance(value, str) else json.dumps(value, ensure_ascii=False)
@@ -69,9 +87,36 @@ def kind_of(part: Part) -> str | None:
     return None
 
 
+def with_cut_calls(turn: TurnState, may_have_run: Callable[[str], bool] | None = None) -> list[Part]:
+    """An earlier answer's parts, with a result for each call that lacks one and may have had its effect."""
+    parts, may_have_run = list(turn["parts"]), may_have_run or functools.partial(_may_have_run, turn)
+    latest = {part["id"]: part for part in parts if kind_of(part) in ("tool_call", "tool_result")}
+    for id, call in latest.items():
+        if call["type"] == "tool_call" and may_have_run(id):
+            after = next(index for index, it in enumerate(parts) if it is call)
+            # Models want the results of calls that were made together right after those.
+            later = (at for at in range(after, len(parts)) if kind_of(parts[at]) in ("text", USER_MESSAGE))
+            parts.insert(next(later, len(parts)), tool_result(id, CUT_SHORT))
+    return parts
+
+
+def _may_have_run(turn: TurnState, id: str) -> bool:
+    steps = [it["name"] for it in turn.get("steps", [])]
+    if turn["status"] == "completed":
+        return False
+    if any(it.startswith("model-") for it in steps):
+        # Where responses are steps, so are calls.
+        return any(it.startswith("tool-") and it.endswith(call_digest(id)) for it in steps)
+    # Any other agent runs its tools unseen, unless its last run has ended and has not been resumed.
+    runs = [it.removeprefix("run-") for it in steps if re.fullmatch(r"run-([0-9a-f]{16}-)?[0-9]+", it)]
+    return all(f"interrupt-{it}-1" in turn["replies"] for it in runs)
+
+
 def for_model(parts: list[Part]) -> list[Part]:
     """An earlier answer's messages and calls. Models refuse a call without a result, as a stop leaves."""
+    parts = [part for part in parts if not (part.get(HOSTED) is True or part.get(FROM_TOOL) is True)]
     kept = {index for index, part in enumerate(parts) if kind_of(part) in ("text", USER_MESSAGE)}
+    kept.update(index for index, part in enumerate(parts) if part["type"] == OWN_MESSAGE)
     kept.update(itertools.chain.from_iterable(answered_calls(parts)))
     return [parts[index] for index in sorted(kept)]
 

@@ -192,7 +192,7 @@ class _GraphRun:
         except Exception as error:
             # A new attempt repeats the node. After any other error, that may have had its effect.
             if error in self.answer.model_errors and not self._siblings.has_given_up:
-                postpone_if_limited(error, self._turn.attempt)
+                await postpone_if_limited(error, self._turn)
                 await self._restart_if_refused(error)
             raise
         self.answer.end_streams()

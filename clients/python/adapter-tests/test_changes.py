@@ -1,0 +1,113 @@
+"""What a step has changed in a context comes back in another attempt's context."""
+
+from __future__ import annotations
+
+import dataclasses
+import datetime
+import decimal
+import enum
+import json
+import threading
+import uuid
+from collections import defaultdict, deque
+from collections.abc import Callable
+from typing import Any, NamedTuple
+
+import pytest
+from pydantic import BaseModel, PrivateAttr
+
+from runnel.adapters import _values
+from runnel.adapters._changes import Changes
+from runnel.turns import Turn
+
+
+class Colour(enum.Enum):
+    RED = 1
+
+
+class Point(NamedTuple):
+    x: float
+
+
+class Bill(BaseModel, extra="allow"):
+    total: decimal.Decimal = decimal.Decimal(0)
+    _owed: int = PrivateAttr(0)
+
+
+class Plain:
+    def __init__(self) -> None:
+        self.items: list[Any] = []
+
+    def __eq__(self, other: object) -> bool:
+        return type(other) is Plain and vars(self) == vars(other)
+
+
+class Connection:
+    def __init__(self) -> None:
+        self.lock, self.requests = threading.Lock(), 0
+
+
+@dataclasses.dataclass(slots=True)
+class Context:
+    value: Any = 1
+    bill: Bill = dataclasses.field(default_factory=Bill)
+    plain: Plain = dataclasses.field(default_factory=Plain)
+    counts: defaultdict[str, int] = dataclasses.field(default_factory=lambda: defaultdict(int))
+    connection: Connection = dataclasses.field(default_factory=Connection, compare=False)
+    queue: deque[int] = dataclasses.field(default_factory=deque)
+
+
+def changes_of(context: Any) -> Changes:
+    return Changes(Turn("c", "1", "", {}, [], 1, ""), context)
+
+
+def stored(changes: Changes, change: Callable[[], object]) -> Any:
+    end = changes.watch()
+    change()
+    changes._turn.steps[uuid.uuid4().hex] = result = json.loads(json.dumps(end(), allow_nan=False))
+    return result
+
+
+@pytest.mark.parametrize(
+    "value",
+    [
+        *(True, 1.0, float("inf"), 2**70, b"\xff", "\ud83d", (1, [2]), {3}, {(1, 2): None}, Colour.RED),
+        *(Point(1), datetime.datetime.now(datetime.timezone.utc), uuid.uuid4(), Bill(note="x"), Plain()),
+    ],
+    ids=lambda it: type(it).__name__,
+)
+def test_a_value_comes_back_equal(value: Any) -> None:
+    first, second = Context(), Context()
+    changes_of(second).restore([stored(changes_of(first), lambda: setattr(first, "value", value))])
+    assert second == first and type(second.value) is type(value)
+
+
+def test_changes_inside_objects_come_back_in_their_order() -> None:
+    def change() -> None:
+        first.bill._owed += 15
+        first.bill.total += decimal.Decimal("0.10")
+        first.plain.items.append(len(first.plain.items))
+        first.counts["calls"] += 1
+        first.connection.requests += 1
+
+    first, second = Context(), Context()
+    changes, replay, items = changes_of(first), changes_of(second), second.plain.items
+    earlier, later = stored(changes, change), stored(changes, change)
+    for result in (later, earlier, later):
+        replay.restore([result])
+    assert second == first and items == [0, 1] and second.connection.requests == 0
+
+
+def test_an_object_that_turns_share_is_not_set_back() -> None:
+    ledger: list[str] = []
+    result = stored(changes_of({"ledger": ledger}), lambda: ledger.append("mine"))
+    ledger.append("another turn's")
+    changes_of({"ledger": ledger}).restore([result])
+    assert ledger == ["mine", "another turn's"]
+
+
+def test_a_change_that_would_not_come_back_is_refused() -> None:
+    context = Context()
+    result = stored(changes_of(context), lambda: context.queue.append(1))
+    with pytest.raises(_values.Unstorable, match="queue has changed"):
+        changes_of(Context()).restore([result])

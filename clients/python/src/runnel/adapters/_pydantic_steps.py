@@ -1,0 +1,295 @@
+"""Makes the responses and the tool calls of a Pydantic AI run steps of a turn, and bills its responses.
+
+A response is stored before its tools run, so a call keeps its id through a kill. A run inside a tool or a
+hook has steps of its own. Any code can begin such a run, so `Agent.iter` is wrapped. It acts as before
+everywhere else (journal 4642).
+"""
+
+from __future__ import annotations
+
+import asyncio
+import base64
+import contextlib
+import contextvars
+import dataclasses
+import functools
+import json
+import zlib
+from collections import Counter
+from collections.abc import AsyncIterator, Iterator, Sequence
+from typing import Any
+
+from pydantic_ai import (
+    Agent,
+    ApprovalRequired,
+    CallDeferred,
+    CallToolsNode,
+    ModelRetry,
+    RunContext,
+    ToolFailed,
+)
+from pydantic_ai.capabilities import AbstractCapability, CapabilityOrdering, Hooks
+from pydantic_ai.exceptions import ToolFailedError, ToolRetryError
+from pydantic_ai.messages import ModelMessage, ModelMessagesTypeAdapter, ModelResponse
+from pydantic_ai.models import CompletedStreamedResponse, Model
+from pydantic_ai.models.wrapper import WrapperModel
+
+from ..turns import Turn
+from . import _parts, _values
+from ._changes import Changes
+from ._json import as_json
+from ._records import digest
+from ._step_log import StepLog
+
+Json = dict[str, Any]
+
+# A step may have about 1 MiB. A tool with a larger result runs again in a replay.
+_MAX_BYTES = 768 << 10
+# The errors whose message the model is given.
+_REFUSALS: dict[str, Any] = {"retry": ModelRetry, "failed": ToolFailed}
+_REFUSAL_ERRORS = (ModelRetry, ToolFailed, ToolRetryError, ToolFailedError)
+# The hooks that can reject or rewrite what a model has written.
+_JUDGING_HOOKS = (
+    *("after_model_request", "wrap_model_request", "after_run", "wrap_run"),
+    *(f"{when}_output_{what}" for when in ("before", "after", "wrap") for what in ("validate", "process")),
+)
+
+
+def packed(message: ModelMessage) -> str:
+    data = ModelMessagesTypeAdapter.dump_json([message], fallback=str)
+    return base64.b64encode(zlib.compress(data)).decode()
+
+
+def unpacked(text: str) -> Any:
+    return ModelMessagesTypeAdapter.validate_json(zlib.decompress(base64.b64decode(text)))[0]
+
+
+@dataclasses.dataclass
+class _Caller:
+    """A run or a tool that is running the application's code."""
+
+    steps: Steps
+    name: str
+    loop: asyncio.AbstractEventLoop
+    is_running: bool = True
+    # Whether it has emitted an event or enqueued a message, which its stored result would lack.
+    has_spoken: bool = False
+    runs: Counter[str] = dataclasses.field(default_factory=Counter)
+
+
+_caller: contextvars.ContextVar[_Caller | None] = contextvars.ContextVar("caller", default=None)
+
+
+class Steps(AbstractCapability[Any]):
+    """For one run, which `name` tells from the turn's others. It resumes the runs named `earlier`."""
+
+    def __init__(
+        self, turn: Turn, name: str, earlier: Sequence[str] = (), outer: _Caller | None = None
+    ) -> None:
+        self._turn, self._name, self._earlier, self._outer = turn, name, earlier, outer
+        self._root: Steps = outer.steps._root if outer else self
+        self._log = StepLog(turn, lambda number: f"model-{_prefix_of(name)}{number}")
+        self._stored_responses = self._log.texts()
+        self._stored_steps = set(turn.steps)
+        self._has_asked = False
+        self._calls: Counter[str] = Counter()
+        self._changes = Changes(turn, None)
+        # Whether a validator or a hook may reject or rewrite a response.
+        self.has_judges = False
+        # Whether a replay would run a tool again.
+        self.would_repeat_tools = False
+        self.tools: Any = None
+        self.output_tools: set[str] = set()
+        # The responses that have passed the hooks of their requests.
+        self.responses: list[ModelResponse] = []
+
+    def get_ordering(self) -> CapabilityOrdering:
+        """The application's hooks of a tool run inside its step, so a replay can't change their verdicts."""
+        return CapabilityOrdering(position="outermost")
+
+    def get_wrapper_model(self, model: Model) -> Model:
+        return _SteppedModel(model, self)
+
+    async def wrap_run(self, ctx: RunContext[Any], *, handler: Any) -> Any:
+        capabilities: list[AbstractCapability[Any]] = []
+        if ctx.root_capability:
+            ctx.root_capability.apply(capabilities.append)
+        judges = (it for it in capabilities if not isinstance(it, Steps) and _is_judge(it))
+        self.has_judges = bool(getattr(ctx.agent, "_output_validators", None) or any(judges))
+        self._changes = Changes(self._turn, ctx.deps)
+        prefixes = tuple(f"tool-{_prefix_of(it)}" for it in self._earlier)
+        self._changes.restore(it for name, it in self._turn.steps.items() if name.startswith(prefixes))
+        with self._calling(self._name):
+            return await handler()
+
+    async def before_node_run(self, ctx: RunContext[Any], *, node: Any) -> Any:
+        # A run that resumes begins with the last one's response.
+        if isinstance(node, CallToolsNode) and self._has_asked:
+            self.responses.append(node.model_response)
+        return node
+
+    async def wrap_tool_execute(
+        self, ctx: RunContext[Any], *, call: Any, tool_def: Any, args: Any, handler: Any
+    ) -> Any:
+        self.tools = ctx.tool_manager
+        if self._is_left:
+            return await handler(args)
+        # Some models give a later call the same id.
+        self._calls[id := call.tool_call_id] += 1
+        name = f"tool-{_prefix_of(self._name)}{self._calls[id]}-{_parts.call_digest(id)}"
+        live: list[Any] = []
+
+        async def run() -> Json:
+            changes = self._changes.watch()
+            with self._calling(name) as caller:
+                try:
+                    live.append(await handler(args))
+                    outcome = _outcome_of(live[0])
+                except _REFUSAL_ERRORS as error:
+                    live.append(error)
+                    refusal: Any = error if isinstance(error, ModelRetry | ToolFailed) else error.__cause__
+                    outcome = {it: refusal.message for it, kind in _REFUSALS.items() if type(refusal) is kind}
+                except (ApprovalRequired, CallDeferred):
+                    raise
+                except Exception:
+                    self._root.would_repeat_tools = True
+                    raise
+            changed = changes()
+            # A capability's own tool changes the run's state.
+            if not outcome or caller.has_spoken or "lost" in changed or tool_def.capability_id:
+                return changed | {"repeats": True}
+            return changed | outcome
+
+        self._restore_calls_of(ctx)
+        stored = await self._turn.step(name, run)
+        self._root.would_repeat_tools |= "repeats" in stored
+        if not live and "repeats" not in stored:
+            with contextlib.suppress(_values.Unstorable):
+                refusals = [kind(stored[it]) for it, kind in _REFUSALS.items() if it in stored]
+                live += refusals or [_values.decode(stored["value"])]
+                # The run's limits count it as they did.
+                ctx.usage.tool_calls += not refusals
+        if not live:
+            with self._calling(name):
+                return await handler(args)
+        if isinstance(live[0], _REFUSAL_ERRORS):
+            raise live[0]
+        return live[0]
+
+    def _restore_calls_of(self, ctx: RunContext[Any]) -> None:
+        """The stored calls of the latest response have ended before any that runs now."""
+        response = next((it for it in reversed(ctx.messages) if isinstance(it, ModelResponse)), None)
+        ends = tuple(_parts.call_digest(it.tool_call_id) for it in (response.tool_calls if response else []))
+        prefix, latest = f"tool-{_prefix_of(self._name)}", max(self._calls.values())
+        names = (it for it in self._stored_steps if it.startswith(prefix) and it.endswith(ends))
+        due = (self._turn.steps[it] for it in names if int(it.split("-")[2]) <= latest)
+        self._changes.restore(it for it in due if "repeats" not in it)
+
+    @property
+    def _is_left(self) -> bool:
+        """Whether the run has outlasted what began it, and perhaps the turn."""
+        return self._outer is not None and not self._outer.is_running
+
+    @contextlib.contextmanager
+    def _calling(self, name: str) -> Iterator[_Caller]:
+        outside = _caller.set(caller := _Caller(self, name, asyncio.get_running_loop()))
+        try:
+            yield caller
+        finally:
+            caller.is_running = False
+            _caller.reset(outside)
+
+    def stored_response(self, parameters: Any) -> ModelResponse | None:
+        self._has_asked = True
+        self.output_tools.update(it.name for it in parameters.output_tools)
+        return unpacked(self._stored_responses.pop(0)) if self._stored_responses else None
+
+    def bill(self, response: ModelResponse) -> None:
+        if (usage := response.usage).input_tokens or usage.output_tokens:
+            self._turn.add_usage(input_tokens=usage.input_tokens, output_tokens=usage.output_tokens)
+
+    async def store(self, response: ModelResponse) -> None:
+        if not self._is_left:
+            await self._log.append(packed(response))
+
+
+class _SteppedModel(WrapperModel):
+    def __init__(self, wrapped: Model, steps: Steps) -> None:
+        super().__init__(wrapped)
+        self._steps = steps
+
+    async def request(
+        self, messages: Any, model_settings: Any, model_request_parameters: Any
+    ) -> ModelResponse:
+        if (response := self._steps.stored_response(model_request_parameters)) is None:
+            response = await self.wrapped.request(messages, model_settings, model_request_parameters)
+            self._steps.bill(response)
+            await self._steps.store(response)
+        return response
+
+    @contextlib.asynccontextmanager
+    async def request_stream(
+        self, messages: Any, model_settings: Any, model_request_parameters: Any, run_context: Any = None
+    ) -> AsyncIterator[Any]:
+        parameters = model_request_parameters
+        if (stored := self._steps.stored_response(parameters)) is not None:
+            yield CompletedStreamedResponse(stored, model_request_parameters=parameters, replay_events=True)
+            return
+        async with self.wrapped.request_stream(messages, model_settings, parameters, run_context) as stream:
+            try:
+                yield stream
+            finally:
+                self._steps.bill(response := stream.get())
+        await self._steps.store(response)
+
+
+def _prefix_of(name: str) -> str:
+    return f"{digest(name)[:16]}-"
+
+
+def _outcome_of(value: Any) -> Json:
+    """Empty if the value can't be stored."""
+    with contextlib.suppress(_values.Unstorable):
+        if len(json.dumps(outcome := {"value": _values.encode(value)})) <= _MAX_BYTES:
+            return outcome
+    return {}
+
+
+def _is_judge(capability: AbstractCapability[Any]) -> bool:
+    """Pydantic AI's own capabilities only observe, unless they look at responses."""
+    if isinstance(capability, Hooks) and any(map(capability._get, _JUDGING_HOOKS)):
+        return True
+    methods = (getattr(type(capability), it) for it in _JUDGING_HOOKS)
+    return capability._has_after_model_request or any(
+        it.__module__.partition(".")[0] != "pydantic_ai" for it in methods
+    )
+
+
+def _wrap_iter(original: Any) -> Any:
+    @functools.wraps(original)
+    def iter(self: Agent[Any, Any], user_prompt: Any = None, **options: Any) -> Any:
+        caller, given = _caller.get(), options.get("capabilities") or []
+        is_inner = caller and caller.is_running and asyncio._get_running_loop() is caller.loop
+        if caller and is_inner and not any(isinstance(it, Steps) for it in given):
+            # A run with another prompt than the stored one is another run.
+            caller.runs[subject := digest(_parts.as_text(as_json(user_prompt)))] += 1
+            name = f"{caller.name}/{subject}/{caller.runs[subject]}"
+            options["capabilities"] = [*given, Steps(caller.steps._turn, name, outer=caller)]
+        return original(self, user_prompt, **options)
+
+    return iter
+
+
+def _wrap_speech(original: Any) -> Any:
+    @functools.wraps(original)
+    def speak(*arguments: Any, **options: Any) -> Any:
+        if caller := _caller.get():
+            caller.has_spoken = True
+        return original(*arguments, **options)
+
+    return speak
+
+
+Agent.iter = _wrap_iter(Agent.iter)  # type: ignore[method-assign]
+RunContext.emit = _wrap_speech(RunContext.emit)  # type: ignore[method-assign]
+RunContext.enqueue = _wrap_speech(RunContext.enqueue)  # type: ignore[method-assign]
