@@ -346,6 +346,7 @@ mod tests {
                 form: Some(form.clone()),
                 order: order.clone().into(),
                 producer: producer.map(|(id, epoch, seq)| wire::Producer { id: id.into(), epoch, seq }),
+                ..wire::Append::default()
             };
             let (key, mut bytes) = (Key { topic: TopicId(3), name: b"chat" }, Vec::new());
             Append::encode(&mut bytes, key, GroupId(5), 7, &call);
