@@ -15,7 +15,11 @@ from verdict import judge, require, say
 
 import runnel
 
-CONTROL, MBIT, BODY = os.environ.get("CONTROL"), float(os.environ.get("MBIT", 3)), int(os.environ.get("BODY", 20_000))
+CONTROL, MBIT, BODY = (
+    os.environ.get("CONTROL"),
+    float(os.environ.get("MBIT", 3)),
+    int(os.environ.get("BODY", 20_000)),
+)
 TIMEOUT = 30
 
 
@@ -34,7 +38,9 @@ async def main() -> None:
     behind, *others = by_shard.values()
     behind, others = behind[:20], [names[0] for names in others]
     for name in behind:
-        await asyncio.gather(*[near.send(name, os.urandom(BODY)) for _ in range(int(MBIT * 400_000 / BODY) + 1)])
+        await asyncio.gather(
+            *[near.send(name, os.urandom(BODY)) for _ in range(int(MBIT * 400_000 / BODY) + 1)]
+        )
     if CONTROL:
         await asyncio.gather(*map(far.inspect, others))
     got = 0
@@ -58,7 +64,10 @@ async def main() -> None:
     await asyncio.sleep(3)
     opened, *results = await asyncio.gather(send(next(iter(by_shard.values()))[-1]), *map(send, others))
     say(f"A send to the open shard: {opened}. The client has read {got >> 20} MiB. {far.stats()}")
-    require(opened.startswith("ok") and not any(it.done() for it in readers), "The link is too narrow for any call.")
+    require(
+        opened.startswith("ok") and not any(it.done() for it in readers),
+        "The link is too narrow for any call.",
+    )
     judge(all(it.startswith("ok") for it in results), f"Sends to the node's other shards: {results}.")
 
 

@@ -33,7 +33,10 @@ async def main() -> None:
 
     borrowing = asyncio.create_task(borrow())
     links.harm(one_way([2], [host(node) for node in cluster.ids]), bytes_per_s=BYTES_PER_S)
-    uploads = [server.send(f"file-{n}", os.urandom(1_000_000), topic="files") for n in range(0 if CONTROL == "2" else UPLOADS)]
+    uploads = [
+        server.send(f"file-{n}", os.urandom(1_000_000), topic="files")
+        for n in range(0 if CONTROL == "2" else UPLOADS)
+    ]
     await asyncio.sleep(0.5)
     require(not lent, "The pool took a held channel before the failover.")
     moved = sum(server.locate(hold.channel).leader == 1 for hold in holds)
@@ -41,11 +44,16 @@ async def main() -> None:
         cluster.kill(1)
     began = asyncio.get_running_loop().time()
     await asyncio.gather(*uploads)
-    say(f"All {len(uploads)} uploads were stored {asyncio.get_running_loop().time() - began:.1f} s later. {server.stats()}")
+    say(
+        f"All {len(uploads)} uploads were stored {asyncio.get_running_loop().time() - began:.1f} s later. {server.stats()}"
+    )
     await asyncio.sleep(6)
     borrowing.cancel()
     lost = [hold.lost.code.name for hold in holds if hold.lost]
-    judge(not lent and not lost, f"Of {moved} held channels that node 1 led, {len(lent)} were lent to the pool. The server lost {len(lost)} holds: {set(lost)}.")
+    judge(
+        not lent and not lost,
+        f"Of {moved} held channels that node 1 led, {len(lent)} were lent to the pool. The server lost {len(lost)} holds: {set(lost)}.",
+    )
 
 
 asyncio.run(main())
