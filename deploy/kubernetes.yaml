@@ -113,6 +113,9 @@ spec:
               value: /etc/runnel
             - name: RUNNEL_TOKEN_KEYS
               value: /etc/runnel/token-keys.json
+            - name: POD_IPS
+              valueFrom:
+                fieldRef: { fieldPath: status.podIPs }
             - name: POD
               valueFrom:
                 fieldRef:

@@ -911,3 +911,5 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [4512](4512-a-backlog-kept-a-shard-from-opening.md) A backlog kept a client from opening a shard.
 - [4513](4513-a-roll-deleted-a-pod-beside-an-evicted-one.md) A roll deleted a pod while another was being evicted.
 - [4514](4514-a-read-began-early-before-the-roll-call.md) A read began early just after its leader's clock was set.
+- [4515](4515-status-took-a-handover-for-an-outage.md) Status took a handover for an outage.
+- [4516](4516-pods-with-ipv6-addresses-never-started.md) Pods with IPv6 addresses never started.

@@ -57,8 +57,8 @@ impl Length {
 
     pub fn of(messages: u64) -> Length {
         match messages {
-            ..=Length::SMALL => Length::Small,
-            ..=Length::SHORT => Length::Short,
+            _ if messages <= Length::SMALL => Length::Small,
+            _ if messages <= Length::SHORT => Length::Short,
             _ => Length::Long,
         }
     }

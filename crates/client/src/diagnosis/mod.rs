@@ -158,6 +158,13 @@ impl Diagnosis {
         self.shards.iter().any(|shard| shard.state == ShardState::Unproven)
     }
 
+    /// Whether a shard has no leader although no fault explains that. Nodes answer at different moments, so it may
+    /// only have been handed over between two answers.
+    pub fn may_show_a_handover(&self) -> bool {
+        let is_leaderless = |it: &&Problem| matches!(it.shards, Some((ShardState::Leaderless, _)));
+        self.problems.iter().filter(is_leaderless).any(|it| it.causes.contains_key(&Cause::Unknown))
+    }
+
     /// The problem that names a shard, unless that shard serves.
     pub fn problem_of(&self, shard: u32) -> Option<&Problem> {
         self.problems.iter().find(|problem| problem.shard_ids().contains(&shard))

@@ -158,6 +158,17 @@ fn a_node_whose_reads_are_behind_is_named_although_its_shards_serve() {
 }
 
 #[test]
+fn a_shard_without_a_leader_is_worth_another_look_only_if_its_nodes_could_have_one() {
+    let mut statuses = statuses();
+    assert!(!Diagnosis::new(&cluster(), &statuses).may_show_a_handover());
+    // Its leader answers after it has stepped down, and its successor before it has won.
+    statuses[0].replicas[1].set_role(Role::Follower);
+    assert!(Diagnosis::new(&cluster(), &statuses).may_show_a_handover());
+    [1, 2].into_iter().for_each(|node| kill(&mut statuses, node));
+    assert!(!Diagnosis::new(&cluster(), &statuses).may_show_a_handover());
+}
+
+#[test]
 fn a_node_that_has_lost_data_is_named_although_its_shards_serve() {
     for counter in ["missing_messages", "unrepairable_replicas"] {
         let (cluster, mut statuses) = (cluster(), statuses());

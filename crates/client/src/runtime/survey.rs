@@ -13,7 +13,7 @@ use super::node::Line;
 use crate::diagnosis::Diagnosis;
 use crate::protocol::{Failure, Outcome};
 
-/// A leader calls its probe stalled after 3 s, so by this time every probe has a result.
+/// A leader calls its probe stalled after 3 s, so by this time every probe has a result. A handover takes less.
 const PROBE_PATIENCE: Duration = Duration::from_secs(4);
 /// The first pause before asking again about probes, and the longest. It doubles each time.
 const PAUSES: (Duration, Duration) = (Duration::from_millis(20), Duration::from_millis(500));
@@ -74,7 +74,8 @@ impl Builder {
         let (give_up_at, mut pause) = (Instant::now() + PROBE_PATIENCE, PAUSES.0);
         loop {
             survey.diagnosis = Diagnosis::new(&survey.cluster, survey.statuses());
-            if !survey.diagnosis.is_provisional() || Instant::now() >= give_up_at {
+            let may_pass = survey.diagnosis.is_provisional() || survey.diagnosis.may_show_a_handover();
+            if !may_pass || Instant::now() >= give_up_at {
                 return survey;
             }
             tokio::time::sleep(pause).await;
