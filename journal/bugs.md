@@ -901,3 +901,7 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [4510](4510-a-backup-revived-expired-channels.md) A quiet shard's backup revived channels that had expired.
 - [4511](4511-an-upload-in-a-failover-lost-its-holds.md) An upload during a failover lost its client's holds.
 - [4512](4512-a-backlog-kept-a-shard-from-opening.md) A backlog kept a client from opening a shard.
+- [4703](4703-a-slow-read-stopped-its-client-s-sends.md) A slow read stopped its client's sends.
+- [4704](4704-a-writer-went-on-across-a-salvage.md) A writer went on across a salvage.
+- [4706](4706-an-outage-counted-as-an-attempt.md) An outage counted as a handler's attempt.
+- [4707](4707-the-retrying-fetch-lost-its-timer.md) The retrying fetch lost its timer.

@@ -65,7 +65,6 @@ func (e *engine) do(ctx context.Context, write func(*call) *Error) (*call, error
 	if c.failure == nil {
 		return c, nil
 	}
-	c.failure.origin = e
 	if code := c.failure.Code; code == "UNAVAILABLE" || code == "DEADLINE" || code == "OVERLOADED" {
 		// The core's alarm can ring just before the context's timer.
 		if c.failure.cause = ctx.Err(); hasDeadline && !time.Now().Before(deadline) {
@@ -78,6 +77,9 @@ func (e *engine) do(ctx context.Context, write func(*call) *Error) (*call, error
 func (e *engine) end(id uint64, failure *Error) {
 	if c := e.calls[id]; c != nil {
 		delete(e.calls, id)
+		if failure != nil {
+			failure.origin = e
+		}
 		c.failure = failure
 		close(c.done)
 	}

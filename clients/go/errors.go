@@ -32,6 +32,8 @@ type Error struct {
 	cause error
 	// origin is the engine whose call has ended with the error.
 	origin *engine
+	// earlierCode is that of the earlier send, with EARLIER_SEND_REFUSED.
+	earlierCode string
 }
 
 func (e *Error) Error() string {
@@ -45,7 +47,7 @@ func (e *Error) Is(target error) bool { return target == e.Kind }
 func (e *Error) Unwrap() error { return e.cause }
 
 func (e *Error) as(kind error) *Error {
-	return &Error{Kind: kind, Code: e.Code, Message: e.Message}
+	return &Error{Kind: kind, Code: e.Code, Message: e.Message, origin: e.origin}
 }
 
 func refusal(code wire.Code, format string, values ...any) *Error {
@@ -61,5 +63,9 @@ func unsent(cause error) *Error {
 
 func errorFrom(kind error, from *wire.Error) *Error {
 	retryAfter := time.Duration(from.GetRetryAfter()) * time.Millisecond
-	return &Error{Kind: kind, Code: from.Code.String(), Message: from.Message, RetryAfter: retryAfter}
+	failure := &Error{Kind: kind, Code: from.Code.String(), Message: from.Message, RetryAfter: retryAfter}
+	if from.CausedBy != nil {
+		failure.earlierCode = from.GetCausedBy().String()
+	}
+	return failure
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"math"
+	"slices"
 	"sync"
 	"time"
 
@@ -173,13 +174,19 @@ const outagePause = time.Second
 
 // isOutage reports whether the cluster is to blame for an error. A quota or an ended context may be the job's own doing.
 func (e *engine) isOutage(err error) bool {
-	var failure *Error
-	if !errors.As(err, &failure) || failure.origin != e || failure.cause != nil {
-		return false
-	}
-	switch failure.Code {
-	case "OVERLOADED", "DISK_FULL", "UNAVAILABLE", "DEADLINE", "SESSION_FORGOTTEN", "UNAUTHENTICATED", "TOKEN_EXPIRED":
-		return true
+	switch err := err.(type) {
+	case *Error:
+		if err == nil || err.origin != e || err.cause != nil {
+			return false
+		}
+		switch cmp.Or(err.earlierCode, err.Code) {
+		case "OVERLOADED", "DISK_FULL", "UNAVAILABLE", "DEADLINE", "SESSION_FORGOTTEN", "UNAUTHENTICATED", "TOKEN_EXPIRED":
+			return true
+		}
+	case interface{ Unwrap() []error }:
+		return slices.ContainsFunc(err.Unwrap(), e.isOutage)
+	case interface{ Unwrap() error }:
+		return e.isOutage(err.Unwrap())
 	}
 	return false
 }

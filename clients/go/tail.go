@@ -139,6 +139,7 @@ func (e *engine) OnTailEnded(tail uint64, cause []byte) {
 	if t := e.tails[tail]; t != nil {
 		if t.hasEnded = true; len(cause) > 0 {
 			t.failure = errorFrom(ErrRefused, decode(cause, &wire.Error{}))
+			t.failure.origin = e
 		}
 		delete(e.tails, tail)
 		signal(t.changed)

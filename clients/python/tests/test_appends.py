@@ -62,7 +62,7 @@ async def test_a_follow_waits_beyond_its_timeout_for_what_comes_next(client: run
 
 async def test_a_waiting_follow_holds_back_nothing_and_is_repeated_with_what_is_left(stage: Stage) -> None:
     client = await stage.opened(max_queued_calls=1)
-    following, sending = client.follow("chat", wait=30), client.send("chat", "x")
+    following, sending = client.follow("chat", wait=30, goes_on=True), client.send("chat", "x")
     assert await failure(client.follow("chat")) == (Refused, Code.OVERLOADED)
     first, send = await stage.a.call("follow"), await stage.a.call("send")
     assert (first.awaited, send.awaited) == (0, 0)
@@ -79,7 +79,7 @@ async def test_a_waiting_follow_holds_back_nothing_and_is_repeated_with_what_is_
 
 async def test_a_follow_survives_a_forgotten_session(stage: Stage) -> None:
     client = await stage.opened()
-    following = client.follow("chat", wait=30)
+    following = client.follow("chat", wait=30, goes_on=True)
     await stage.a.call("follow")
     await stage.fail_over(session=8)
     stage.b.answer(await stage.b.call("follow"), followed=pb.Followed(after=at(3)))

@@ -409,6 +409,35 @@ async def test_a_handler_that_raises_after_it_has_detached_fails_no_message_of_t
     assert (await client.inspect("c", topic=topic)).groups["default"].paused.attempts == 0
 
 
+async def test_an_outage_behind_an_earlier_send_and_inside_a_group_is_no_attempt(
+    client: runnel.Client, topic: str
+) -> None:
+    class Group(Exception):
+        exceptions: tuple[BaseException, ...]
+
+    attempts: list[int] = []
+
+    async def handle(loan: runnel.Loan) -> None:
+        attempts.append(loan.attempt)
+        while len(attempts) == 1:
+            # The first send runs out of time behind the read, unless an answer beats even that deadline.
+            read = client.inspect("answer", topic=topic)
+            sends = [client.send("answer", "a", topic=topic, timeout=it) for it in (1e-9, 30)]
+            last = (await asyncio.gather(read, *sends, return_exceptions=True))[2]
+            if isinstance(last, runnel.Refused):
+                group = Group()
+                group.exceptions = (last,)
+                raise RuntimeError from group
+        await loan.commit(await loan.next())
+
+    await client.send("c", "hello", topic=topic)
+    async with client.join(topic=topic, prefix="c") as pool:
+        running = asyncio.create_task(pool.run(handle))
+        await until(lambda: len(attempts) == 2)
+    await running
+    assert attempts == [1, 1]
+
+
 async def test_an_outage_that_a_handler_passes_on_is_no_attempt(client: runnel.Client, topic: str) -> None:
     attempts: list[int] = []
 

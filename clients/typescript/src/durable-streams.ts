@@ -38,7 +38,13 @@ export function retryingFetch(options: RetryOptions = {}): typeof fetch {
     const again = { ...init, method: request.method, headers: request.headers };
     const body = request.body && (await request.arrayBuffer());
     for (let pause = FIRST_PAUSE_MS; ; pause = Math.min(2 * pause, LONGEST_PAUSE_MS)) {
-      const signal = AbortSignal.any([request.signal, AbortSignal.timeout(tryTimeout)]);
+      // In Node.js 20, the collector may take an `AbortSignal.timeout` that only `AbortSignal.any` refers to.
+      const silence = new AbortController();
+      const timer = setTimeout(
+        () => silence.abort(new DOMException("no node has answered", "TimeoutError")),
+        tryTimeout,
+      );
+      const signal = AbortSignal.any([request.signal, silence.signal]);
       const mayBeEarly = [...firsts.values()].includes(epoch);
       let cause: unknown;
       try {
@@ -48,6 +54,8 @@ export function retryingFetch(options: RetryOptions = {}): typeof fetch {
         cause = response;
       } catch (error) {
         cause = error;
+      } finally {
+        clearTimeout(timer);
       }
       request.signal.throwIfAborted();
       onRetry?.(cause);

@@ -9,7 +9,15 @@ import type { AnswerTo, Call, CallOptions } from "./calls.js";
 import type { Events } from "./core/records.js";
 import type { Dialer } from "./dialer.js";
 import { Driver, clock } from "./driver.js";
-import { ConditionFailed, HoldLost, Refused, type RunnelError, Unknown, ignore } from "./errors.js";
+import {
+  ConditionFailed,
+  HoldLost,
+  Refused,
+  type RunnelError,
+  Unknown,
+  earlierCodes,
+  ignore,
+} from "./errors.js";
 import { Failures, SendPromise, WriterPromise, currentStretch, markHandled } from "./failures.js";
 import type { History } from "./history.js";
 import * as limits from "./limits.js";
@@ -456,8 +464,9 @@ export function encodeRefusal(error: unknown): Uint8Array {
   }).finish();
 }
 
-function refusal({ code, message, retryAfter }: wire.Error): Refused {
+function refusal({ code, message, retryAfter, causedBy }: wire.Error): Refused {
   const refused = new Refused(code, message);
   if (retryAfter !== undefined) refused.retryAfter = retryAfter;
+  if (causedBy) earlierCodes.set(refused, causedBy);
   return refused;
 }

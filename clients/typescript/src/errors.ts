@@ -74,3 +74,6 @@ export function attempt<T>(call: () => Promise<T>): Promise<T> {
     return handled(Promise.reject(error));
   }
 }
+
+/** For each `EARLIER_SEND_REFUSED`: the code with which the earlier send failed. */
+export const earlierCodes = new WeakMap<RunnelError, Code>();

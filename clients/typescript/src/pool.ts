@@ -4,7 +4,7 @@ import { inspect } from "node:util";
 
 import { onAbort } from "./aborts.js";
 import type { CallOptions } from "./calls.js";
-import { RunnelError, ignore } from "./errors.js";
+import { Refused, RunnelError, earlierCodes, ignore } from "./errors.js";
 import { Hold, type WaitOptions } from "./hold.js";
 import type { Lease } from "./lease.js";
 import { CALL_OPTIONS, DEFAULT, attemptWith, checkOptions, loanDeadline, position } from "./limits.js";
@@ -104,13 +104,20 @@ function describe(error: unknown): string {
 
 /** Whether the cluster is to blame for an error. A quota or a pace may be the job's own doing. */
 function isOutage(error: unknown, own: WeakSet<RunnelError>): boolean {
-  return [error, error instanceof Error && error.cause].some(
-    (it) =>
-      it instanceof RunnelError &&
-      own.has(it) &&
-      isTransient(it) &&
-      !["QUOTA_EXCEEDED", "LIMIT_REACHED"].includes(it.code),
-  );
+  // A set's loop also comes to what is added meanwhile.
+  const errors = new Set([error]);
+  for (const it of errors) {
+    if (!(it instanceof Error)) continue;
+    if (it instanceof RunnelError && own.has(it)) {
+      const code = earlierCodes.get(it) ?? it.code;
+      if (isTransient(new Refused(code, "")) && code !== "QUOTA_EXCEEDED") return true;
+    }
+    // A SuppressedError has the first two.
+    const { error: first, suppressed, cause } = it as Error & { error?: unknown; suppressed?: unknown };
+    for (const inner of [first, suppressed, cause, ...(it instanceof AggregateError ? it.errors : [])])
+      errors.add(inner);
+  }
+  return false;
 }
 
 function report(error: unknown, loan: Loan): void {

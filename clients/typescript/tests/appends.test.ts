@@ -75,7 +75,7 @@ test("a follow waits beyond its timeout for what comes next", async () => {
 
 test("a waiting follow holds back nothing, and is repeated with what is left", async () => {
   using s = await stage({ maxQueuedCalls: 2 });
-  const follow = () => s.client.follow("chat", { wait: 30_000 });
+  const follow = () => s.client.follow("chat", { wait: 30_000, goesOn: true });
   const [following, sending] = [follow(), s.client.send("chat", "x"), follow()];
   await rejects(follow(), { code: "OVERLOADED" });
   await s.one.open();

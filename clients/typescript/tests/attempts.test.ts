@@ -294,13 +294,19 @@ test("an outage that a handler passes on is no attempt", async () => {
     attempts.push(loan.attempt);
     // An answer can beat even this deadline.
     if (attempts.length === 1) for (;;) await client.inspect("c", { topic, timeout: 1e-6 });
-    if (attempts.length === 2) throw new Unknown("DEADLINE", "of another client");
+    while (attempts.length === 2) {
+      const read = client.inspect("answer");
+      const sends = [1e-6, 30_000].map((timeout) => client.send("answer", "a", { timeout }));
+      const last = (await Promise.allSettled([read, ...sends]))[2]!;
+      if (last.status === "rejected") throw new AggregateError([last.reason]);
+    }
+    if (attempts.length === 3) throw new Unknown("DEADLINE", "of another client");
     for await (const message of loan) await loan.commit(message);
   }
   const pool = client.join({ topic });
   const running = pool.run(handle, { onError: () => {} });
-  await until(() => attempts.length === 3);
+  await until(() => attempts.length === 4);
   pool.close();
   await running;
-  deepEqual(attempts, [1, 1, 2]);
+  deepEqual(attempts, [1, 1, 1, 2]);
 });

@@ -53,11 +53,11 @@ test("a writer's refusal blocks its channel until it is seen", async () => {
   s.one.send(refused(await s.one.call("send"), "LIMIT_REACHED"), sent(await s.one.call("send"), 1));
   await other;
   const [flush, unaware] = [writer.flush(), s.client.closeChannel("chat")];
+  await rejects(unaware, { code: "EARLIER_SEND_REFUSED" });
   await rejects(flush, LIMITED);
   const again = s.client.send("chat", "a");
   s.one.send(sent(await s.one.call("send"), 1));
   await again;
-  await rejects(unaware, { code: "EARLIER_SEND_REFUSED" });
 });
 
 test("commits are merged until one is awaited, which a catch is not", async (t) => {

@@ -87,6 +87,11 @@ impl Call {
         self.waits_until.is_some()
     }
 
+    /// Whether it is a read of any kind, for which the shard keeps no outcome.
+    pub fn is_query(&self) -> bool {
+        matches!(self.wire.kind, Some(Kind::Read(_) | Kind::Follow(_) | Kind::Inspect(_) | Kind::List(_)))
+    }
+
     pub fn tail(&self) -> Option<TailId> {
         self.caller.filter(|_| self.is_for_tail).map(|caller| TailId(caller.id.0))
     }

@@ -363,6 +363,7 @@ fn error_behind(cause: &Error) -> Error {
         | Code::EarlierSendRefused => cause.clone(),
         _ => Error {
             retry_after: cause.retry_after,
+            caused_by: Some(cause.code),
             ..Error::new(
                 Code::EarlierSendRefused,
                 format!("an earlier send to the channel was refused: {cause}"),

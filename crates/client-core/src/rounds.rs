@@ -64,9 +64,14 @@ impl<T> Rounds<T> {
         Some((slot.send.as_ref()?, slot.round))
     }
 
+    /// Whether a send with this id may be added.
+    pub fn may_push(&self, id: CallId) -> bool {
+        self.slots.back().is_none_or(|last| last.id < id)
+    }
+
     /// Adds a send to the round after the one that is being released, or after `previous_round` if that is later.
     pub fn push(&mut self, id: CallId, previous_round: u64, send: T) {
-        assert!(self.slots.back().is_none_or(|last| last.id < id), "the ids of new sends rise");
+        assert!(self.may_push(id), "the ids of new sends rise");
         let round = previous_round.max(self.round) + 1;
         self.slots.push_back(Slot { id, round, next: 0, send: Some(send) });
         self.count += 1;

@@ -2,7 +2,7 @@
 //!
 //! Calls leave in the order of their numbers, from the lowest unanswered one each time the shard is
 //! opened, and never further than `MAX_AWAITED` above that one. The rest wait their turn here.
-//! The shard keeps no outcome for a follow, so one that waits holds nothing back.
+//! The shard keeps no outcome for a query, so one that waits holds nothing back.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Bound::{Excluded, Unbounded};
@@ -75,7 +75,8 @@ pub(crate) struct Session {
     /// Counts `Open`s.
     attempt: u64,
     calls: CallQueue,
-    follows: CallQueue,
+    /// The calls for which the shard keeps no outcome.
+    queries: CallQueue,
     /// How many of `calls` are pipelined sends.
     sends: usize,
     last_number: u64,
@@ -113,7 +114,7 @@ impl Session {
     }
 
     pub fn has_calls(&self) -> bool {
-        !self.calls.is_empty() || !self.follows.is_empty()
+        !self.calls.is_empty() || !self.queries.is_empty()
     }
 
     /// Opening costs the shard's leader some work, so it waits until there is a reason.
@@ -153,7 +154,7 @@ impl Session {
         self.state = State::Open(connection);
         self.term = self.term.max(opened.term);
         self.unsent = CallNumber(0);
-        for call in self.calls.starting_at(self.unsent).chain(self.follows.starting_at(self.unsent)) {
+        for call in self.calls.starting_at(self.unsent).chain(self.queries.starting_at(self.unsent)) {
             call.update_times(now);
         }
         self.id.replace(opened.session).is_some_and(|earlier| earlier != opened.session)
@@ -196,7 +197,7 @@ impl Session {
             ref throttle,
             // The machine divides these between the halves.
             calls: _,
-            follows: _,
+            queries: _,
             sends: _,
             holds: _,
             postponed: _,
@@ -244,28 +245,28 @@ impl Session {
     /// Adds a call that has its number, which is above those of the others of its kind.
     pub fn insert(&mut self, number: CallNumber, call: Box<Call>) -> &mut Call {
         self.sends += usize::from(call.is_pipelined);
-        if call.is_follow() { &mut self.follows } else { &mut self.calls }.push(number, call)
+        if call.is_query() { &mut self.queries } else { &mut self.calls }.push(number, call)
     }
 
     /// Gives timers to the calls that have been made since this was last done.
     pub fn set_timers(&mut self, agenda: &mut Agenda) {
         let first = CallNumber(std::mem::replace(&mut self.last_timed, self.last_number) + 1);
-        for call in self.calls.starting_at(first).chain(self.follows.starting_at(first)) {
+        for call in self.calls.starting_at(first).chain(self.queries.starting_at(first)) {
             call.set_timer(agenda);
         }
     }
 
     pub fn awaits(&self, number: CallNumber) -> bool {
-        self.calls.contains(number) || self.follows.contains(number)
+        self.calls.contains(number) || self.queries.contains(number)
     }
 
     pub fn get_mut(&mut self, number: CallNumber) -> Option<&mut Call> {
-        self.calls.get_mut(number).or_else(|| self.follows.get_mut(number))
+        self.calls.get_mut(number).or_else(|| self.queries.get_mut(number))
     }
 
     /// Stops awaiting a call.
     pub fn remove(&mut self, number: CallNumber) -> Option<Box<Call>> {
-        let call = self.calls.remove(number).or_else(|| self.follows.remove(number))?;
+        let call = self.calls.remove(number).or_else(|| self.queries.remove(number))?;
         self.sends -= usize::from(call.is_pipelined);
         Some(call)
     }
@@ -277,12 +278,13 @@ impl Session {
 
     /// How many of the application's calls, apart from follows, wait for the leader's answer.
     pub fn calls_in_flight(&self) -> usize {
-        let sent = self.calls.values().filter(|call| call.is_sent && call.caller.is_some());
+        let calls = self.calls.values().chain(self.queries.values().filter(|call| !call.is_follow()));
+        let sent = calls.filter(|call| call.is_sent && call.caller.is_some());
         if self.is_open() { sent.count() } else { 0 }
     }
 
     pub fn numbers_where(&self, wanted: impl Fn(&Call) -> bool) -> Vec<CallNumber> {
-        let calls = self.calls.values().chain(self.follows.values());
+        let calls = self.calls.values().chain(self.queries.values());
         calls.filter(|call| wanted(call)).map(|call| CallNumber(call.wire.number)).collect()
     }
 
@@ -300,7 +302,7 @@ impl Session {
     /// The next call to send, which from now on counts as sent.
     pub fn next_call(&mut self) -> Option<&wire::Call> {
         let lowest = self.calls.lowest().map_or(u64::MAX, |number| number.0);
-        let next = [&mut self.calls, &mut self.follows].map(|calls| calls.starting_at(self.unsent).next());
+        let next = [&mut self.calls, &mut self.queries].map(|calls| calls.starting_at(self.unsent).next());
         let call = next.into_iter().flatten().min_by_key(|call| call.wire.number)?;
         let number = CallNumber(call.wire.number);
         let awaited = number.0.saturating_sub(lowest);

@@ -129,6 +129,19 @@ impl<T> Throttle<T> {
         self.new.push(id, round, Waiting { send, behind_since });
     }
 
+    /// Whether later sends have come before this one, which must then be [inserted late](Self::insert_late).
+    pub fn is_late(&self, id: CallId) -> bool {
+        !self.new.may_push(id)
+    }
+
+    /// Has a send wait that has been kept elsewhere, as if it had had its turn. `earlier` are its channel's earlier sends,
+    /// latest first, which stay ahead of it.
+    pub fn insert_late(&mut self, now: Instant, id: CallId, earlier: impl Iterator<Item = CallId>, send: T) {
+        let Throttle { again, new, .. } = self;
+        again.extend(earlier.map_while(|id| Some((id, new.remove(id)?))));
+        self.insert_again(now, id, send);
+    }
+
     /// Has a send wait that has had its turn already. Such sends go first, in the order of their ids.
     pub fn insert_again(&mut self, now: Instant, id: CallId, send: T) {
         self.again.insert(id, Waiting { send, behind_since: now });

@@ -9,7 +9,13 @@ use crate::{Code, Error};
 impl Error {
     /// An error that says more than its code's usual words.
     pub fn new(code: Code, message: impl Into<String>) -> Error {
-        Error { code: code.into(), message: message.into(), replaced_by: None, retry_after: None }
+        Error {
+            code: code.into(),
+            message: message.into(),
+            replaced_by: None,
+            retry_after: None,
+            caused_by: None,
+        }
     }
 
     /// Says when the call is worth making again. That is rounded up to a millisecond.

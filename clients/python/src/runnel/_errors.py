@@ -19,6 +19,8 @@ class Error(Exception):
 
     # The `id` of the engine whose call has ended with it.
     _origin: int | None = None
+    # With EARLIER_SEND_REFUSED: the code with which the earlier send failed.
+    _caused_by: Code | None = None
 
     def __init__(self, code: Code, message: str = "") -> None:
         super().__init__(code, message)
@@ -72,4 +74,6 @@ def refusal(error: pb.Error) -> Refused:
         refused = Refused(Code.UNSPECIFIED, error.message)
     if error.HasField("retry_after"):
         refused.retry_after = error.retry_after / 1000
+    if error.HasField("caused_by"):
+        refused._caused_by = Code(error.caused_by)
     return refused

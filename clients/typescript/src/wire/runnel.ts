@@ -1466,6 +1466,7 @@ export interface Error {
   message: string;
   replacedBy?: bigint | undefined;
   retryAfter?: number | undefined;
+  causedBy?: Code | undefined;
 }
 
 function createBaseClientFrame(): ClientFrame {
@@ -8728,7 +8729,7 @@ export const ReplicaStatus: MessageFns<ReplicaStatus> = {
 };
 
 function createBaseError(): Error {
-  return { code: Code.UNSPECIFIED, message: "", replacedBy: undefined, retryAfter: undefined };
+  return { code: Code.UNSPECIFIED, message: "", replacedBy: undefined, retryAfter: undefined, causedBy: undefined };
 }
 
 export const Error: MessageFns<Error> = {
@@ -8747,6 +8748,9 @@ export const Error: MessageFns<Error> = {
     }
     if (message.retryAfter !== undefined) {
       writer.uint32(32).uint32(message.retryAfter);
+    }
+    if (message.causedBy !== undefined) {
+      writer.uint32(40).int32(codeToNumber(message.causedBy));
     }
     return writer;
   },
@@ -8794,6 +8798,14 @@ export const Error: MessageFns<Error> = {
             }
 
             message.retryAfter = reader.uint32();
+            continue;
+          }
+          case 5: {
+            if (tag !== 40) {
+              break;
+            }
+
+            message.causedBy = codeFromJSON(reader.int32());
             continue;
           }
         }

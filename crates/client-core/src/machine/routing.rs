@@ -221,6 +221,7 @@ impl Machine {
         let holds = session.holds.all();
         if forgotten {
             self.give_up_where(shard, Code::SessionForgotten, Call::may_have_taken_effect);
+            self.fail_writers(|machine, channel| machine.locate(channel).is_some_and(|it| it.shard == shard));
             self.release_sends(now, shard);
             let reason = "the client was away for so long that the hold has ended; attach again";
             holds.into_iter().for_each(|hold| self.lose(hold, Error::new(Code::SessionForgotten, reason)));

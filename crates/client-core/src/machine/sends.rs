@@ -44,7 +44,15 @@ impl Machine {
     pub(super) fn enqueue_send(&mut self, now: Instant, shard: ShardId, call: Box<Call>) {
         if self.sessions.get(&shard).is_some_and(|it| it.throttle.holds_back(now, it.sends_in_flight())) {
             let (id, previous) = self.note_throttled(shard, &call);
-            self.session(shard).throttle.insert(now, id, previous, call);
+            let throttle = &mut self.sessions.get_mut(&shard).expect("it has just been asked").throttle;
+            // It may have waited for a query of its channel, while other channels' sends came here.
+            if throttle.is_late(id) {
+                let sends = self.pipelines.sends(&ChannelKey::of(&call)).expect("it is one of them");
+                let earlier = sends.range(..sends.partition_point(|slot| slot.id < id));
+                throttle.insert_late(now, id, earlier.rev().map(|slot| slot.id), call);
+            } else {
+                throttle.insert(now, id, previous, call);
+            }
         } else {
             self.enqueue(now, shard, call);
         }
@@ -86,8 +94,10 @@ impl Machine {
             _ => None,
         };
         let has_succeeded = matches!(ending, Ending::Done(Ok(_)));
+        let mut caused_by = None;
         if let (Ending::Done(Err(Failure::Unknown(error))), Some(caller)) = (&ending, call.caller) {
             self.pipelines.watch(ChannelKey::of(call), caller.id, error);
+            caused_by = Some(error.code);
         }
         self.tell_caller(call, ending);
         if let Some(cause) = refusal {
@@ -112,7 +122,7 @@ impl Machine {
             Place::Unrouted if self.phase == Phase::Closed => {}
             Place::Throttled(_) | Place::Unrouted if !has_succeeded => {
                 let later = self.take_send(next);
-                self.give_up(&later, Code::EarlierSendRefused.into());
+                self.give_up(&later, Error { caused_by, ..Code::EarlierSendRefused.into() });
             }
             _ => {}
         }
@@ -215,7 +225,7 @@ impl Machine {
     }
 
     /// Takes a send from wherever it is kept.
-    fn take_send(&mut self, slot: Slot) -> Box<Call> {
+    pub(super) fn take_send(&mut self, slot: Slot) -> Box<Call> {
         match slot.place {
             Place::Numbered(shard, number) => {
                 self.withdraw(shard, number).expect("a numbered send is in its session")

@@ -48,7 +48,7 @@ impl Machine {
     /// A salvage may go on from a description that is older than the client's. The shards that it lacks have gone with their
     /// sessions, and later splits use their ids again. Gives their unanswered reads, which the channels' new shards can answer.
     fn forget_undone_splits(&mut self, salvaged: &Cluster) -> Vec<Call> {
-        let (mut undone, mut reads) = (Vec::new(), Vec::new());
+        let (mut undone, mut reads, before) = (Vec::new(), Vec::new(), self.cluster.clone());
         let Some(known) = self.cluster.as_mut().filter(|known| known.epoch != salvaged.epoch) else {
             return reads;
         };
@@ -60,6 +60,9 @@ impl Machine {
         }
         for shard in undone {
             self.leaders.remove(&shard);
+            self.fail_writers(|_, channel| {
+                before.as_ref().and_then(|it| it.shard_of(&channel.topic, &channel.name)) == Some(shard)
+            });
             if self.sessions.get(&shard).is_some() {
                 let is_read = |call: &Call| {
                     matches!(call.wire.kind, Some(Kind::Read(_) | Kind::Follow(_) | Kind::Inspect(_)))

@@ -18,7 +18,7 @@ use crate::channel::Channel;
 use crate::connection::{Haste, LINGER};
 use crate::operation::Operation;
 use crate::outcome::{Failure, Reply};
-use crate::pipelines::{ChannelKey, Place, Sender};
+use crate::pipelines::{ChannelKey, Place, Sender, Slot};
 use crate::time::Instant;
 
 /// A writer with this many unanswered sends, or this many bytes in them, has no room.
@@ -254,6 +254,28 @@ impl Machine {
     pub fn release_writer(&mut self, id: WriterId) {
         self.writer(id).is_released = true;
         self.settle_writer(id);
+    }
+
+    /// Fails the writers that have stored something in channels whose shard has forgotten the client. A restore or a salvage
+    /// does that, and may have undone their messages, so that the next would be stored behind a hole.
+    pub(super) fn fail_writers(&mut self, is_forgotten: impl Fn(&Machine, &Channel) -> bool) {
+        let in_doubt = |writer: &Writer| writer.stored > 0 && is_forgotten(self, &writer.channel);
+        let mut ids = Vec::from_iter(self.writers.by_id.iter().filter(|it| in_doubt(it.1)).map(|it| *it.0));
+        ids.sort();
+        let why = "the shard has forgotten this client, perhaps in a restore or a salvage that has undone \
+                   some of the writer's messages; read the channel";
+        let error = Error::new(Code::SessionForgotten, why);
+        for id in ids {
+            let Some(writer) = self.writers.by_id.get_mut(&id) else { continue };
+            // This comes before all of its sends.
+            writer.note_failure(CallId(id.0), Failure::Unknown(error.clone()));
+            let key = ChannelKey::new(&writer.channel.topic, &writer.channel.name);
+            let is_own = |slot: &&Slot| slot.sender == Sender::Anyone(id.0);
+            while let Some(&slot) = self.pipelines.sends(&key).and_then(|sends| sends.iter().find(is_own)) {
+                let send = self.take_send(slot);
+                self.give_up(&send, error.clone());
+            }
+        }
     }
 
     /// One of a writer's sends has ended. Follow this with [`settle_writers`](Self::settle_writers).

@@ -153,3 +153,30 @@ fn a_chained_send_names_the_one_before_it_and_is_refused_if_that_never_left() {
     assert_eq!(Vec::from_iter(stage.calls().iter().map(|call| call.previous)), [0, 1]);
     assert_eq!(stage.outcome(calls[2]), "refused EARLIER_SEND_REFUSED");
 }
+
+#[test]
+fn a_slow_read_holds_back_no_other_channel_s_calls() {
+    let mut stage = open();
+    let count = runnel_proto::limits::MAX_AWAITED as usize + 1;
+    (0..count).for_each(|_| _ = stage.send(""));
+    assert_eq!(stage.calls().len(), count);
+}
+
+#[test]
+fn a_send_that_has_waited_for_a_read_keeps_its_channel_s_order_in_an_overload() {
+    let mut stage = open();
+    let send_elsewhere =
+        |stage: &mut Stage| stage.call(Operation::Send("another".into(), "x".into(), Vec::new()));
+    send_elsewhere(&mut stage);
+    stage.answer(1, 2, refused(Code::Overloaded));
+    stage.send("a");
+    read(&mut stage);
+    stage.send("b");
+    send_elsewhere(&mut stage);
+    stage.answer(1, 3, page());
+    stage.calls();
+    stage.wait(10);
+    (4..7).for_each(|number| stage.answer(1, number, crate::stage::sent(number)));
+    let bodies = String::from_iter(stage.requests().iter().filter_map(|request| request.chars().last()));
+    assert_eq!(bodies, "xabx");
+}

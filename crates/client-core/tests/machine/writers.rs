@@ -228,3 +228,16 @@ fn a_message_that_is_a_call_is_refused_behind_one_that_ended_as_unknown() {
     let third = send(&mut stage);
     assert!(matches!(stage.ending(third), Ending::Done(Err(it)) if it.code() == Code::EarlierSendRefused));
 }
+
+#[test]
+fn a_writer_that_has_stored_something_sends_no_more_to_a_shard_that_has_forgotten_the_client() {
+    let (mut stage, writer) = writing(config());
+    write(&mut stage, writer, &["not "]);
+    stage.answer(1, 2, sent(1));
+    stage.tell(2, runnel_proto::wire::event::Kind::Route(crate::stage::route(2, 2)));
+    write(&mut stage, writer, &["pay"]);
+    let flush = wait(&mut stage, writer, Until::Stored);
+    stage.requests();
+    stage.opened(2, 2, crate::stage::SESSION + 1);
+    assert_eq!((stage.outcome(flush), stage.requests()), ("unknown SESSION_FORGOTTEN".into(), vec![]));
+}

@@ -217,7 +217,9 @@ fn a_read_that_the_move_overtakes_still_gives_a_whole_page() {
         let hold = world.attached(client);
         world.await_message(hold, last);
         world.delay_bucket_once(seconds(7));
-        let read = world.call(client, &chat(), None, |it| Operation::Read(it, Start::Oldest, 100));
+        // The holder's own commit would wait for its read.
+        let reader = world.add_client();
+        let read = world.call(reader, &chat(), None, |it| Operation::Read(it, Start::Oldest, 100));
         world.run_until("the read is at the bucket", seconds(1), |world| total(world, "cold_reads") == 1);
         world.committed(hold, last);
         assert_eq!(page(world, read).map(|page| page.len()), Ok(85));

@@ -1262,13 +1262,15 @@ class ReplicaStatus(_message.Message):
     def __init__(self, shard: _Optional[int] = ..., role: _Optional[_Union[ReplicaStatus.Role, str]] = ..., term: _Optional[int] = ..., leader: _Optional[int] = ..., last_index: _Optional[int] = ..., applied_index: _Optional[int] = ..., voters: _Optional[_Iterable[int]] = ..., last_term: _Optional[int] = ..., unread_topics: _Optional[_Iterable[_Union[TopicCensus, _Mapping]]] = ..., lags: _Optional[_Iterable[_Union[Lag, _Mapping]]] = ..., coming: _Optional[_Iterable[int]] = ..., going: _Optional[_Iterable[int]] = ..., service: _Optional[_Union[ReplicaStatus.Service, str]] = ..., lacks_room: bool = ..., repair: _Optional[_Union[ReplicaStatus.Repair, str]] = ..., end_hash: _Optional[int] = ..., durable_index: _Optional[int] = ...) -> None: ...
 
 class Error(_message.Message):
-    __slots__ = ("code", "message", "replaced_by", "retry_after")
+    __slots__ = ("code", "message", "replaced_by", "retry_after", "caused_by")
     CODE_FIELD_NUMBER: _ClassVar[int]
     MESSAGE_FIELD_NUMBER: _ClassVar[int]
     REPLACED_BY_FIELD_NUMBER: _ClassVar[int]
     RETRY_AFTER_FIELD_NUMBER: _ClassVar[int]
+    CAUSED_BY_FIELD_NUMBER: _ClassVar[int]
     code: Code
     message: str
     replaced_by: int
     retry_after: int
-    def __init__(self, code: _Optional[_Union[Code, str]] = ..., message: _Optional[str] = ..., replaced_by: _Optional[int] = ..., retry_after: _Optional[int] = ...) -> None: ...
+    caused_by: Code
+    def __init__(self, code: _Optional[_Union[Code, str]] = ..., message: _Optional[str] = ..., replaced_by: _Optional[int] = ..., retry_after: _Optional[int] = ..., caused_by: _Optional[_Union[Code, str]] = ...) -> None: ...
