@@ -19,3 +19,6 @@ A waiting follow without `goes_on` makes a second call, which needs no entry. A 
 **What is left.** A send that waits out an overload is still passed by later calls, as the manual says. A watch of turns begins with a snapshot, and still opens at its first wait.
 
 **Tests.** `machine/order.rs`, one test each in Go and TypeScript, and `test_order.py`, a seeded model of four tasks that fails with the client of `38686322`.
+
+**Measured** through the Python client, at a machine's load of 60, three times each. An `inspect` and a `send` made together took 2.9, 1.4 and 2.5 ms before, and 3.9, 1.8 and 2.1 ms after.
+The simulator found a panic in the first version: a send that had waited for a read came to the throttle behind later sends.

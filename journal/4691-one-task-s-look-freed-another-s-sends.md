@@ -16,3 +16,5 @@ JavaScript has no names for tasks, and `AsyncLocalStorage` would slow the whole 
 **Costs.** In TypeScript, a program that streams across awaits must look at each refused send. Futures that one Rust task joins count as one sender, and so do two JavaScript tasks that send in the same stretch without awaiting.
 
 **Tests.** `machine/order.rs`, `test_order.py`, and "one task's look at its refusal" in TypeScript.
+
+**Measured** in Python 3.11, at a machine's load of 60. A send of 20 bytes took 9.1, 7.6 and 9.6 µs of CPU before, and 9.7, 8.8 and 10.6 µs after. One of 20 KB took 35 to 42 µs in both.

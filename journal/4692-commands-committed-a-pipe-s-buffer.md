@@ -11,3 +11,5 @@ But a reader reads again only when it has used what it took. So each printout's 
 The command sees only the next program, so in `consume | cat | head -1` it is `cat` that has had the messages. A socket counts as a file.
 
 **Tests.** `pipe.rs`, and `consume_and_work_commit_nothing_that_the_reader_of_a_pipe_has_not_come_to`.
+
+**Measured** once into `wc`, at a machine's load of 60, with a debug build after and a release build before. `consume` of 200,000 lines took 0.28 and then 0.31 s, and `work` of 5,000 took 0.83 and then 0.97 s.

@@ -222,3 +222,28 @@ def _is_outage(client: PoolClient, error: BaseException) -> bool:
         causes = (it.__cause__, *(members if isinstance(members, tuple) else ()))
         errors += [cause for cause in causes if isinstance(cause, BaseException)]
     return False
+
+
+async def _fail(client: PoolClient, loan: Loan, reason: str) -> None:
+    """Counts an attempt. If the handler has let go of its loan, that takes a lease.
+
+    The lease displaces a worker that has been lent the same message since. Waiting for the channel to be free
+    would count nothing for a message that is failed and lent again without a pause. Any other holder keeps
+    the channel, and so does a worker that has committed the message. The lease is then refused.
+    """
+    committed = loan._holding.given_up_after
+    if committed is None:
+        await loan.fail(reason)
+        return
+    channel, topic, name = loan.channel, loan.topic, loan._holding.group.decode() or DEFAULT
+    group = (await client.inspect(channel, topic=topic)).groups.get(name)
+    if group is None or group.committed != committed or group.paused.parked or group.paused.retry_at_ms:
+        return
+    condition = pb.LeaseCondition(spares_attach=True, spares_lease=True)
+    put_position(condition.committed, committed)
+    lease = await client.lease(channel, LEASE_SECONDS, topic=topic, group=name, _condition=condition)
+    try:
+        if lease.held and lease.held.committed == committed and not lease.held.paused.parked:
+            await lease.fail(reason, round=lease.held.round)
+    finally:
+        await lease.detach()
