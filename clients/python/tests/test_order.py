@@ -1,4 +1,4 @@
-"""Several tasks of one client pipeline every kind of call, and each answer must fit the order of the calls."""
+"""Several tasks of one client pipeline every kind of call, and each answer must fit the calls' order."""
 
 from __future__ import annotations
 
@@ -120,9 +120,7 @@ async def test_each_answer_fits_the_order_of_the_calls(client: runnel.Client, se
                     channel.bodies, channel.end = [], None
         else:
             check_query(call, channel)
-    assert (
-        0 < len(refused) and sum(it.kind in WRITES and not isinstance(it.outcome, Code) for it in calls) > 0
-    )
+    assert refused and any(it.kind in WRITES and not isinstance(it.outcome, Code) for it in calls)
     for name in channels:
         with contextlib.suppress(Refused):
             await client.delete(name, force=True)

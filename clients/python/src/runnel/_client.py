@@ -154,8 +154,8 @@ class Client:
         """Appends a message to a channel, which appears on its first send. Text is sent as UTF-8.
 
         Answers with the message's position once it is synced on 2 of 3 replicas. The send waits out a
-        brief overload; see `room`. If it is refused, so is every later send to the channel until your task has
-        seen such a refusal, so pipelined sends leave no holes.
+        brief overload; see `room`. If it is refused, so is every later send to the channel until your task
+        has seen such a refusal, so pipelined sends leave no holes.
         """
         engine = self._engine
         try:
