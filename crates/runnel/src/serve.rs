@@ -498,6 +498,7 @@ fn serve_http(
         client,
         token_keys: node.token_keys.clone(),
         audit_log: node.audit_log.clone(),
+        gateway_key: node.gateway_key.clone(),
         open_metrics: settings.open_metrics,
         max_connections: settings
             .max_http_connections
@@ -538,6 +539,7 @@ fn configure(settings: Settings) -> Result<runnel_node::Config> {
         limits: settings.limits(),
         token_keys: settings.verifier()?,
         audit_log: None,
+        gateway_key: Default::default(),
         per_connection: settings.per_connection(),
         listen: settings.listen.unwrap_or_else(|| DEFAULT_LISTEN.into()),
         data: settings.data.context(NO_FOLDER)?,
@@ -553,6 +555,7 @@ fn configure(settings: Settings) -> Result<runnel_node::Config> {
         shuffles_workers: settings.shuffle_workers,
         shards: settings.shards,
         vitals: Arc::default(),
+        memory_bytes: memory::available(),
         cache_bytes: Some(settings.cache_bytes.map_or(memory::fit(usual.cache_bytes), |size| size.as_u64())),
         session_bytes: Some(
             settings.max_session_bytes.map_or(memory::fit(usual.session_bytes), |size| size.as_u64()),

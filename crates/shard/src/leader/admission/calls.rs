@@ -23,7 +23,7 @@ use super::audited;
 use super::binder::Binder;
 use super::bindings::Binding;
 use super::deferred::DeferredCall;
-use super::deletes::check_delete;
+use super::deletes::{check_delete, finishes_deletion, is_for_removal};
 use super::intake::{Leave, check_intake, take_share};
 use super::rights::{check_rights, check_room, check_room_to_wait};
 use super::stored_commits::check_commit;
@@ -169,6 +169,7 @@ impl Leading<'_> {
     fn permit(&mut self, reply_to: ReplyTo, call: &Call, kind: &call::Kind) -> Result<(), Error> {
         if let Err(error) = check_rights(reply_to.connection, call, kind, &self.cx)
             && !self.lets_go(reply_to, call, kind)
+            && !finishes_deletion(reply_to.connection, call, &self.cx)
         {
             self.cx.local.clients.forbidden += 1;
             audited::report(reply_to.connection, call, kind, Some(&error), &self.cx);
@@ -386,6 +387,7 @@ impl Leading<'_> {
         use call::Kind::{Admin, Delete, Describe, Extend, Follow, Inspect, Join, List, Read, Release};
         let (need, writes_record) = match &call.kind {
             Some(Delete(_)) => (Need::MakesRoom, true),
+            _ if is_for_removal(reply_to.connection, call, &self.cx) => (Need::MakesRoom, true),
             Some(Admin(_)) => (Need::MakesRoom, false),
             Some(Describe(_) | Extend(_) | Inspect(_) | Join(_) | List(_) | Read(_) | Release(_)) => {
                 (Need::Reads, false)
@@ -405,11 +407,13 @@ impl Leading<'_> {
         }
         let topic = if writes_record { self.cx.topic_named(&call.topic) } else { None };
         let for_index = topic.map_or(0, |topic| unread_key_bytes(&call.channel, topic.groups.len()));
+        let topic = topic.map(|it| TopicId(it.id));
         if self.cx.is_log_overloaded() {
             return self.cx.shed(Code::Overloaded);
         }
+        self.parts.rations.admit(reply_to.connection, call, &mut self.cx)?;
         if self.cx.rate_limit.is_in_force() {
-            self.draw_rate_limit(reply_to, call, need, topic.map(|it| TopicId(it.id)), for_index)?;
+            self.draw_rate_limit(reply_to, call, need, topic, for_index)?;
         }
         self.cx.promise(for_index);
         Ok(())
@@ -636,11 +640,15 @@ impl Leading<'_> {
                 let group =
                     || topic.group(&call.group).map(|group| GroupId(group.id)).ok_or(Code::UnknownGroup);
                 let unread_by = list.unread.then(group).transpose()?;
-                Query::Page(PageCall { reply_to, kind: PageKind::list(TopicId(topic.id), unread_by, list)? })
+                Query::Page(PageCall {
+                    reply_to,
+                    charged: 0,
+                    kind: PageKind::list(TopicId(topic.id), unread_by, list)?,
+                })
             }
             call::Kind::Read(read) => {
                 let slot = self.cx.state.table.pin(target(call, kind, &self.cx)?.key);
-                Query::Page(PageCall { reply_to, kind: PageKind::Read(slot, *read) })
+                Query::Page(PageCall { reply_to, charged: 0, kind: PageKind::Read(slot, *read) })
             }
             _ => Query::Inspect(reply_to, self.cx.state.table.pin(target(call, kind, &self.cx)?.key)),
         };
