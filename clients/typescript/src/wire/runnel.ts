@@ -1468,6 +1468,7 @@ export interface Error {
   message: string;
   replacedBy?: bigint | undefined;
   retryAfter?: number | undefined;
+  causedBy?: Code | undefined;
 }
 
 function createBaseClientFrame(): ClientFrame {
@@ -8757,7 +8758,7 @@ export const ReplicaStatus: MessageFns<ReplicaStatus> = {
 };
 
 function createBaseError(): Error {
-  return { code: Code.UNSPECIFIED, message: "", replacedBy: undefined, retryAfter: undefined };
+  return { code: Code.UNSPECIFIED, message: "", replacedBy: undefined, retryAfter: undefined, causedBy: undefined };
 }
 
 export const Error: MessageFns<Error> = {
@@ -8776,6 +8777,9 @@ export const Error: MessageFns<Error> = {
     }
     if (message.retryAfter !== undefined) {
       writer.uint32(32).uint32(message.retryAfter);
+    }
+    if (message.causedBy !== undefined) {
+      writer.uint32(40).int32(codeToNumber(message.causedBy));
     }
     return writer;
   },
@@ -8823,6 +8827,14 @@ export const Error: MessageFns<Error> = {
             }
 
             message.retryAfter = reader.uint32();
+            continue;
+          }
+          case 5: {
+            if (tag !== 40) {
+              break;
+            }
+
+            message.causedBy = codeFromJSON(reader.int32());
             continue;
           }
         }
