@@ -334,18 +334,19 @@ impl Worker {
     ) {
         self.bytes_to_finish = 0;
         while let Some(shard) = self.unfinished.pop_first() {
-            self.finish(shard, view, now);
-            if self.parallel.may_cut_step_short() && driver.is_pause_wanted() {
+            if self.finish(shard, view, now) && self.parallel.may_cut_step_short() && driver.is_pause_wanted()
+            {
                 break;
             }
         }
         self.start_lookups(view, now);
     }
 
-    fn finish(&mut self, shard: ShardId, view: &NodeView, now: Instant) {
+    /// Says whether the shard is still here.
+    fn finish(&mut self, shard: ShardId, view: &NodeView, now: Instant) -> bool {
         let Worker { shards, local, quotas, out, lookups, collection, .. } = self;
         let mut cx = Context { now, view, local, quotas, out };
-        let Some(replica) = shards.get_mut(shard) else { return };
+        let Some(replica) = shards.get_mut(shard) else { return false };
         let applied_before = cx.local.counters.calls_applied;
         replica.finish(&mut cx);
         let calls = cx.local.counters.calls_applied - applied_before;
@@ -355,6 +356,7 @@ impl Worker {
         }
         shards.count_work(shard, calls);
         collection.calls += calls;
+        true
     }
 
     pub(crate) fn start_jobs<Source>(&mut self, driver: &mut impl Driver<Source>) {
