@@ -157,6 +157,7 @@ When you add an entry, add one line for it to the list where it belongs.
 - [145](145-waking-together.md) Idle nodes send their heartbeats at the same moments, to wake less often.
 - [147](147-background-work-at-rest.md) Background threads slow down on a node that is not writing.
 - [171](171-a-budget-for-sessions.md) The leader admits sessions and remembered outcomes against a byte budget for each shard and subject.
+- [4530](4530-one-budget-for-records.md) Records have one budget that follows the node's memory, and applying waits at its bounds.
 
 ## Cluster membership and placement
 

@@ -887,3 +887,8 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [4510](4510-a-backup-revived-expired-channels.md) A quiet shard's backup revived channels that had expired.
 - [4511](4511-an-upload-in-a-failover-lost-its-holds.md) An upload during a failover lost its client's holds.
 - [4512](4512-a-backlog-kept-a-shard-from-opening.md) A backlog kept a client from opening a shard.
+- [4531](4531-small-calls-put-nodes-into-a-crash-loop.md) Small calls put every node into a crash loop.
+- [4532](4532-holds-outgrew-a-small-node.md) One subject's holds outgrew a small node.
+- [4533](4533-a-burst-of-lookups-stopped-every-shard.md) A burst of sends to dormant channels stopped every shard.
+- [4534](4534-a-hung-lookup-kept-new-clients-out.md) A hung lookup kept new clients out.
+- [4535](4535-uncharged-appends-filled-a-shard-s-log.md) Appends that no quota counted filled a shard's log.

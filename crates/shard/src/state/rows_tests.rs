@@ -66,7 +66,7 @@ impl Replica {
     }
 
     fn load(&mut self) {
-        for (key, _) in self.state.table.take_wanted().unwrap_or_default().iter() {
+        for (key, _) in self.state.table.take_wanted(usize::MAX).unwrap_or_default().1.iter() {
             self.state.table.loaded(key, self.records.get(key.name).map_or(&[], Vec::as_slice)).unwrap();
         }
     }

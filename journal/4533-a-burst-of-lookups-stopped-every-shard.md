@@ -1,0 +1,14 @@
+# A burst of sends to dormant channels stopped every shard
+
+**Found by** an independent test. With reads of 1 ms, one send each to 1.2M dormant channels failed 13 of a bystander's 50 calls, and caused 875 elections.
+
+**Cause.** Any number of lookups could enter the log ahead of another subject's send. Each step's lookups were one job on one thread, and the wait was taken for a hung disk.
+
+**Fix.** A job has 32 names, shards take turns at the disk, and the node has a bound on those under way. A leader measures the pace of its lookups, and refuses the subjects that have most once 0.5 s of them are outstanding.
+Only the oldest job is timed, so a queue that advances is no hang. In the case no call failed, the slowest took 1.5 s, and there was no election.
+
+Deferring the calls in place of refusing them would have needed a queue with a bound of its own, and the libraries repeat a refused send anyway. They do not repeat other calls, which are therefore refused only at 3 s.
+
+**Cost.** The burst goes at the disk's pace. Until that is known, which takes 0.1 s, sends may have 32,768 lookups outstanding on a node.
+
+**Test.** `a_burst_of_lookups_on_slow_disks_delays_another_client_little_and_moves_no_leader`, with the mutant `memory-lookups-are-not-shared-out`.
