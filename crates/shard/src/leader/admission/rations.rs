@@ -144,10 +144,11 @@ impl Rations {
         use call::Kind::{Lease, Read, Resume, Send, Skip, Suspend};
         let (is_repeated, adds_change) = match call.kind {
             Some(Send(_) | Append(_)) => (true, true),
+            // A holder's calls change a record too, but they are what ends a backlog.
+            Some(Suspend(_) | Fail(_) | Skip(_)) if call.token != 0 => (false, false),
             Some(Attach(_) | Lease(_) | Suspend(_) | Resume(_) | Fail(_) | Skip(_) | Delete(_)) => {
                 (false, true)
             }
-            // A commit and a detach change a record too, but they are what ends a backlog.
             Some(Commit(_) | Detach(_) | Extend(_) | Follow(_) | Inspect(_) | Read(_)) => (false, false),
             _ => return Ok(()),
         };
