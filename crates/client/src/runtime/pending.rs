@@ -1,10 +1,11 @@
 //! A call that has been made, and the three things that can be done with it: await, tag or drop.
 
-use std::fmt;
+use std::hash::BuildHasher;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 use std::time::Instant;
+use std::{fmt, thread};
 
 use runnel_proto::wire::{Cluster, Followed, Paused};
 
@@ -12,7 +13,7 @@ use super::clock::{Patience, now};
 use super::handle::Handle;
 use super::shared::State;
 use super::waiters::Tagged;
-use crate::protocol::{CallId, Ending, Failure, Held, HoldId, Operation, Outcome, Reply};
+use crate::protocol::{CallId, Ending, Failure, Held, HoldId, Operation, Outcome, Reply, Sender};
 
 /// Turns an ok answer into what the method promised.
 pub(super) enum Finish<T> {
@@ -32,12 +33,19 @@ pub(super) const FOLLOWED: Finish<Followed> =
 pub(super) const CLUSTER: Finish<Arc<Cluster>> =
     Finish::Reply(|reply| if let Reply::Cluster(cluster) = reply { Some(cluster) } else { None });
 
+/// Names the caller's task, or its thread if it has none.
+pub(super) fn current_task() -> Sender {
+    let hasher = foldhash::fast::FixedState::default();
+    let of_thread = || hasher.hash_one((0, thread::current().id()));
+    Sender::Task(tokio::task::try_id().map_or_else(of_thread, |task| hasher.hash_one(task)))
+}
+
 /// A call that has already taken its place in the order. Await it for its [`Outcome`].
 ///
 /// Dropping it does not cancel the call. An attach that is dropped is detached once it is answered.
 ///
 /// If a send is refused, so is every later send to its channel until one of those refusals has been awaited or
-/// taken from the inbox, or all of them have been dropped. A failed send that nobody has looked at for a second is
+/// taken from the inbox, or all of them have been dropped. That holds for each task's own. A failed send that nobody has looked at for a second is
 /// logged as a warning.
 pub struct Pending<T> {
     handle: Handle,
@@ -86,6 +94,7 @@ impl<T> Pending<T> {
         operation: Operation,
     ) -> Pending<T> {
         Pending::new(handle, patience, finish, |state, now, deadline| {
+            state.machine.name_sender(current_task());
             state.machine.call(now, deadline, operation)
         })
     }

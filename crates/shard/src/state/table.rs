@@ -196,13 +196,13 @@ pub struct Table {
     free: Vec<SlotId>,
     dirty: Vec<SlotId>,
     saving: Vec<SlotId>,
+    dirty_order: UnsavedOrder,
+    saving_order: UnsavedOrder,
     /// The slots that have yet to be asked of the index, in their order, among some that have been asked out of turn.
     wanted: VecDeque<SlotId>,
     unasked: usize,
     asked: usize,
     answered: u64,
-    dirty_order: UnsavedOrder,
-    saving_order: UnsavedOrder,
     hand: usize,
     /// Steps that the hand is behind the time.
     owed: usize,
