@@ -913,6 +913,11 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [4704](4704-a-writer-went-on-across-a-salvage.md) A writer went on across a salvage.
 - [4706](4706-an-outage-counted-as-an-attempt.md) An outage counted as a handler's attempt.
 - [4707](4707-the-retrying-fetch-lost-its-timer.md) The retrying fetch lost its timer.
+- [4531](4531-small-calls-put-nodes-into-a-crash-loop.md) Small calls put every node into a crash loop.
+- [4532](4532-holds-outgrew-a-small-node.md) One subject's holds outgrew a small node.
+- [4533](4533-a-burst-of-lookups-stopped-every-shard.md) A burst of sends to dormant channels stopped every shard.
+- [4534](4534-a-hung-lookup-kept-new-clients-out.md) A hung lookup kept new clients out.
+- [4535](4535-uncharged-appends-filled-a-shard-s-log.md) Appends that no quota counted filled a shard's log.
 - [4513](4513-a-roll-deleted-a-pod-beside-an-evicted-one.md) A roll deleted a pod while another was being evicted.
 - [4514](4514-a-read-began-early-before-the-roll-call.md) A read began early just after its leader's clock was set.
 - [4515](4515-status-took-a-handover-for-an-outage.md) Status took a handover for an outage.
