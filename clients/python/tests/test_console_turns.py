@@ -10,7 +10,7 @@ from collections.abc import AsyncIterator, Iterator
 from pathlib import Path
 
 import pytest
-from cluster import PATIENCE, PROGRAM
+from cluster import PATIENCE, PROGRAM, until
 from playwright.async_api import Page, Route, expect
 from test_console import card, find, page
 from turns_kit import background
@@ -268,3 +268,33 @@ async def test_a_wait_behind_ten_messages_is_no_suspension(
         await page.get_by_role("button", name="Resume").click()
         await expect(page.get_by_role("status")).to_contain_text(".")
         assert "still waiting for a reply" in await page.get_by_role("status").inner_text()
+
+
+async def test_waiting_turns_push_no_suspension_out_of_the_list(
+    nodes: LocalCluster, client: runnel.Client, page: Page
+) -> None:
+    async def answer(turn: Turn) -> AsyncIterator[str]:
+        yield await turn.wait("approval")
+
+    async def wait_for_approval(name: str) -> None:
+        async def is_waiting() -> bool:
+            info = await client.inspect(name, topic="turns")
+            return bool(info.groups["default"].paused.suspended_until_ms)
+
+        await turns.send(name, "?")
+        await until(is_waiting)
+
+    turns = await Turns.open(client)
+    async with background() as spawn:
+        spawn(turns.serve(answer))
+        await asyncio.gather(*(wait_for_approval(f"ada/{number}") for number in range(120)))
+        await page.goto(nodes.urls[0])
+        await expect(card(page, "Topics")).to_contain_text("turns")
+        # The counts of the picture that the page has don't know of this one.
+        await client.suspend("zoe/quiet", 3600)
+        await page.get_by_label("Only suspended").check()
+        await find(page, "")
+        found = card(page, "In all topics")
+        await expect(found.get_by_role("link").first).to_have_text("zoe/quiet")
+        await found.get_by_role("button", name="Show more").click()
+        await expect(found).to_contain_text("121 channels.")

@@ -6,12 +6,13 @@ import { count, size, span } from "./format.js";
 export const link = (view, { topic, name, suspended }) =>
   `#${view}?${new URLSearchParams({ topic, name, ...(suspended && { suspended: true }) })}`;
 
+/** A worker suspends a conversation for as long as its turn waits. */
+export const mayWait = (group) => group.role === "conversations" && group.unread > 0 && group.suspended_until <= Number.MAX_SAFE_INTEGER;
+
 /** A group's state, as a tone and words. A suspension is somebody's wish, and no trouble. */
 export function stateOf(group, now) {
   if (group.parked) return ["bad", "Parked"];
-  // A worker suspends a conversation for as long as its turn waits.
-  const mayWait = group.role === "conversations" && group.unread && group.suspended_until <= Number.MAX_SAFE_INTEGER;
-  if (group.suspended_until && mayWait) return ["calm", "Waiting or suspended"];
+  if (group.suspended_until && mayWait(group)) return ["calm", "Waiting or suspended"];
   if (group.suspended_until) return ["calm", "Suspended"];
   if (group.retry_at > now) return ["warn", "Backing off"];
   if (!group.unread) return ["good", "Caught up"];

@@ -4,25 +4,32 @@
 import { get } from "./api.js";
 import { card, fill, h, note, prose } from "./elements.js";
 import { plural } from "./format.js";
-import { listing } from "./listing.js";
+import { listing, mayWait } from "./listing.js";
 
-const ENOUGH = 50;
-/** Between two walks through the shards. */
+/** So many rows are shown at first, and the list of suspended channels grows by so many. */
+const [ENOUGH, MORE] = [50, 500];
+/** Between two walks through the shards, unless the last took longer. */
 const REST = 5000;
 /** Each second, at most so many rows are looked at again, of those that are no longer fresh. */
 const CHECKS = 5;
 const FRESH = 2000;
 
-const inOrder = (a, b) => (a.role === "outputs") - (b.role === "outputs") || (a.name > b.name) - (a.name < b.name);
+const byName = (a, b) => (a.role === "outputs") - (b.role === "outputs") || (a.name > b.name) - (a.name < b.name);
+
+const suspendedGroups = ({ groups }) => groups.filter((group) => group.suspended_until);
+/** Whether a suspended channel may be no more than a turn that waits. */
+const mayOnlyWait = (channel) => suspendedGroups(channel).length > 0 && suspendedGroups(channel).every(mayWait);
 
 /** Where to look, in order. Spaces around a name are more often pasted by accident than a part of it, so both are tried. */
-function plan({ topic, name, suspended }, topics) {
+function plan({ topic, name, suspended }, topics, isFirstWalk) {
   const variants = (...names) => [...new Set(names.map((it) => it || name))];
   const isFirst = (topic) => topic.role === "conversations";
   const all = topic ? [{ name: topic }] : [...topics].sort((a, b) => isFirst(b) - isFirst(a) || b.channels - a.channels);
   const pairs = (topics, names) => topics.flatMap((topic) => names.map((name) => ({ topic: topic.name, name })));
   if (suspended) {
-    const prefixes = pairs(all.filter((topic) => topic.suspended !== 0 || topic.is_incomplete), [name.trim()]);
+    // The counts are some seconds old, so the first walk trusts them only for its order.
+    const isLikely = (topic) => topic.suspended !== 0 || topic.is_incomplete;
+    const prefixes = pairs([...all.filter(isLikely), ...all.filter((topic) => isFirstWalk && !isLikely(topic))], [name.trim()]);
     return { exact: [], prefixes: prefixes.map((question) => ({ ...question, suspended })) };
   }
   return {
@@ -35,35 +42,48 @@ function plan({ topic, name, suspended }, topics) {
 export function search(main, query) {
   /** What has been found, with when it was last seen. Walks add to it, and checks keep it current. */
   const rows = new Map();
-  let [outcome, progress, now, walkAt] = [null, 0, 0, 0];
+  let [outcome, progress, now, walkAt, most] = [null, 0, 0, 0, ENOUGH];
+  // Turns that wait come last, and end no walk, so that they never push an operator's suspension out.
+  const isMinor = (channel) => Boolean(query.suspended) && mayOnlyWait(channel);
+  const inOrder = (a, b) => isMinor(a) - isMinor(b) || byName(a, b);
+  const shown = (row) => (query.suspended && suspendedGroups(row).length ? { ...row, groups: suspendedGroups(row) } : row);
   const keyOf = ({ topic, name }) => JSON.stringify([topic, name]);
 
   function take(channels) {
     channels.forEach((channel) => rows.set(keyOf(channel), { ...channel, seenAt: Date.now() }));
-    [...rows.values()].sort(inOrder).slice(ENOUGH).forEach((row) => rows.delete(keyOf(row)));
+    [...rows.values()].sort(inOrder).slice(most).forEach((row) => rows.delete(keyOf(row)));
   }
 
   function draw() {
     const { failure, silent, hasMore } = outcome ?? {};
     const gap = silent > 0 && `${plural(silent, "shard")} did not answer, so ${rows.size ? "there may be more" : "the channel may exist"}.`;
-    const total = hasMore ? "There may be more. Type more of the name." : rows.size ? `${plural(rows.size, "channel")}.` : "No channel found.";
+    const total = hasMore ? `There may be more.${query.suspended ? "" : " Type more of the name."}` : rows.size ? `${plural(rows.size, "channel")}.` : "No channel found.";
     const words = prose(outcome ? (failure && `The search failed: ${failure}`) || gap || total : `Looking: ${Math.floor(100 * progress)}%`);
-    const [aside, body] = rows.size ? [note(words), listing([...rows.values()].sort(inOrder), now)] : [null, h("p.empty", words)];
+    const [aside, body] = rows.size ? [note(words), listing([...rows.values()].sort(inOrder).map(shown), now)] : [null, h("p.empty", words)];
     const start = (query.name.trim() || !query.suspended) && [" that start with ", h("span.name", query.name.trim())];
     const title = h("h1", query.suspended ? "Suspended channels" : "Channels", start || null);
-    fill(main, title, card(`In ${query.topic || "all topics"}`, aside, body));
+    const more = query.suspended && hasMore && h("button", { click: showMore }, "Show more");
+    fill(main, title, card(`In ${query.topic || "all topics"}`, aside, body, more || null));
+  }
+
+  function showMore() {
+    [most, outcome, progress] = [most + MORE, null, 0];
+    if (walkAt !== Infinity) walkAt = 0;
+    draw();
   }
 
   async function walk(topics) {
-    const [{ exact, prefixes }, found, silent] = [plan(query, topics), new Set(), new Set()];
+    const [{ exact, prefixes }, found, silent] = [plan(query, topics, !outcome), new Set(), new Set()];
+    const [major, wanted] = [new Set(), most];
     let hasMore = false;
-    const goesOn = () => found.size <= ENOUGH && main.isConnected;
+    const goesOn = () => major.size <= wanted && main.isConnected;
 
     async function ask(question, isWanted = () => true) {
       const step = await get("search", question);
       const channels = step.channels.filter(isWanted);
       take(channels);
       channels.forEach((channel) => found.add(keyOf(channel)));
+      channels.filter((channel) => !isMinor(channel)).forEach((channel) => major.add(keyOf(channel)));
       step.silent_shards.forEach((shard) => silent.add(shard));
       draw();
       return step;
@@ -82,7 +102,7 @@ export function search(main, query) {
         progress = (done + (shard ? (shard - 1) / step.shards : 1)) / prefixes.length;
       }
     }
-    return { silent: silent.size, hasMore: hasMore || found.size > ENOUGH };
+    return { silent: silent.size, hasMore: hasMore || found.size > wanted };
   }
 
   /** A walk can take a minute, so the rows that have been seen longest ago are looked at by themselves. */
@@ -100,8 +120,9 @@ export function search(main, query) {
     now = picture.now;
     if (Date.now() >= walkAt) {
       walkAt = Infinity;
+      const [began, wanted] = [Date.now(), most];
       walk(picture.topics).catch((error) => ({ failure: error.message })).then((end) => {
-        [outcome, walkAt] = [end, Date.now() + REST];
+        [outcome, walkAt] = wanted === most ? [end, Date.now() + Math.max(REST, Date.now() - began)] : [null, 0];
         draw();
       });
     }

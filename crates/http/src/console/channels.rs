@@ -10,7 +10,6 @@ use axum::{Extension, Json};
 use futures_util::future::join_all;
 use runnel_client::{ANY_GENERATION, Channel, ChannelInfo, Failure, Position, ShardId, Start};
 use runnel_node::audit::{Act, Purpose};
-use runnel_proto::wire::Listing;
 use serde::Deserialize;
 use serde_json::{Value, json};
 
@@ -128,13 +127,16 @@ pub async fn search(
         let ids = std::collections::BTreeSet::from_iter(cluster.owners().map(|shard| shard.0));
         let mut shards = ids.into_iter().filter(is_wanted);
         let list = async |shard| {
-            let Some(leader) = picture.health.leader(shard) else { return Ok(None) };
-            if named.suspended && !picture.health.may_have_suspended(leader, &named.topic) {
-                return Ok(Some(Listing::default()));
+            if picture.health.leader(shard).is_none() {
+                return Ok(None);
             }
             let after = Bytes::from(named.after.clone().unwrap_or_default());
             let listing = own.client.list(&named.topic, &named.name);
-            let page = own.paced(shard, |_| listing.page(ShardId(shard), after)).await;
+            let read = || listing.page(ShardId(shard), after);
+            let page = match named.suspended {
+                true => own.paced_walk(shard, read).await,
+                false => own.paced(shard, |_| read()).await,
+            };
             match page.map_err(Problem::from) {
                 // A name that is too long or a topic that is unknown must not pass for a silent shard.
                 Err(problem) if problem.status.is_client_error() => Err(problem),
@@ -149,26 +151,22 @@ pub async fn search(
         for (shard, page) in step.iter().zip(&mut pages) {
             let Some(page) = page.as_mut().filter(|_| named.suspended) else { continue };
             page.channels.retain(is_suspended);
-            let after = match page.channels.get(NAMES_PER_SHARD) {
-                Some(_) => page.channels[NAMES_PER_SHARD - 1].name.clone(),
-                None => page.next.clone(),
-            };
-            page.channels.truncate(NAMES_PER_SHARD);
-            page.next.clear();
+            let after = std::mem::take(&mut page.next);
             if !after.is_empty() {
                 further_pages.push(json!({ "shard": shard, "after": String::from_utf8_lossy(&after) }));
             }
         }
         let silent = step.iter().zip(&pages).filter_map(|(shard, page)| page.is_none().then_some(*shard));
         let role = Role::of(&cluster, &named.topic);
-        let channels = pages.iter().flatten().flat_map(|page| page.channels.iter().take(NAMES_PER_SHARD));
+        let most = if named.suspended { usize::MAX } else { NAMES_PER_SHARD };
+        let channels = pages.iter().flatten().flat_map(|page| page.channels.iter().take(most));
         // An index sorts ahead of its folder's conversations, and is easily taken for one.
         let is_shown =
             |it: &&ChannelInfo| !role.is_index(&it.name) || it.name == named.name || named.suspended;
         let channels = channels.filter(is_shown);
         Ok(Written::of(&json!({
             "channels": channels.map(|channel| describe(&named.topic, role, channel)).collect::<Value>(),
-            "has_more": pages.iter().flatten().any(|page| page.channels.len() > NAMES_PER_SHARD || !page.next.is_empty()),
+            "has_more": pages.iter().flatten().any(|page| page.channels.len() > most || !page.next.is_empty()),
             "silent_shards": silent.collect::<Value>(),
             "further_pages": further_pages,
             "next_shard": shards.next(),
@@ -183,7 +181,8 @@ pub async fn suspend(
     Extension(by): Extension<Operator>,
     Json(named): Json<Named>,
 ) -> Result<Written, Problem> {
-    by.report(named.change("suspend", Value::Null));
+    let millis = named.seconds.map_or(runnel_client::NEVER, |seconds| seconds.saturating_mul(1_000));
+    by.report(named.change("suspend", json!({ "duration": millis })));
     let (poller, duration) = (pollers.visit()?, named.seconds.map_or(Duration::MAX, Duration::from_secs));
     let role = poller.role(&named.topic).await?;
     if role.for_group(named.group.as_deref().unwrap_or(roles::GROUP)) == Role::Outputs {

@@ -39,14 +39,6 @@ impl Health {
         replicas.flat_map(|replica| replica.unread_topics.iter().map(|topic| (replica.shard, topic)))
     }
 
-    /// Whether a node's census leaves it possible that a shard which it leads has a suspended channel of a topic.
-    pub fn may_have_suspended(&self, node: u32, topic: &str) -> bool {
-        self.statuses().find(|(_, status)| status.node == node).is_none_or(|(_, status)| {
-            let mut counts = status.topics.iter().filter(|census| census.topic == topic);
-            counts.any(|census| census.suspended_channels > 0 || census.is_incomplete)
-        })
-    }
-
     pub fn nodes(&self, latest: impl Fn(u32) -> Value) -> Value {
         let (mut leads, mut lags) = (HashMap::<u32, u32>::new(), HashMap::<u32, u64>::new());
         for (node, replica) in self.leaders() {

@@ -49,6 +49,7 @@ pub struct Poller {
     pub recent: Recent,
     pub lagging: Mutex<Lagging>,
     pace: Pace,
+    walks_pace: Pace,
     visited_at: Mutex<Instant>,
     picture: watch::Sender<Option<Arc<Picture>>>,
 }
@@ -76,6 +77,7 @@ impl Pollers {
             recent: Recent::default(),
             lagging: Mutex::default(),
             pace: Pace::default(),
+            walks_pace: Pace::default(),
             visited_at: Mutex::new(Instant::now()),
             picture: watch::Sender::default(),
         });
@@ -129,12 +131,20 @@ impl Poller {
         self.pace.call(leader.unwrap_or(0), || call(&self.client)).await
     }
 
+    /// The same for a page of a walk through all names. Those queue apart, so that they delay nobody's look at a channel.
+    pub async fn paced_walk<F: Future>(&self, shard: u32, call: impl FnOnce() -> F) -> F::Output {
+        let leader = self.picture.borrow().as_ref().and_then(|picture| picture.health.leader(shard));
+        self.walks_pace.call(leader.unwrap_or(0), call).await
+    }
+
     fn show(&self, mut health: Health, history: &mut History, alarms: &mut Alarms) {
         let is_checking = alarms.hold_back(&mut health.0.diagnosis, Instant::now());
         let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
         history.add(now, &health);
         for node in health.cluster().members.iter().map(|member| member.id) {
-            self.pace.note_traffic(node, history.latest_of(node).map(Point::messages));
+            for pace in [&self.pace, &self.walks_pace] {
+                pace.note_traffic(node, history.latest_of(node).map(Point::messages));
+            }
         }
         let written = Written::of(&json!({
             "now": now,

@@ -16,6 +16,7 @@ use super::shapes::Written;
 use crate::Problem;
 
 const FRESH: Duration = Duration::from_secs(1);
+/// So many answers are kept. Only those that are on their way can keep a new question out.
 const MAX_QUESTIONS: usize = 128;
 
 type Answer = Shared<BoxFuture<'static, (Instant, Result<Written, Problem>)>>;
@@ -33,10 +34,12 @@ impl Recent {
             let mut answers = self.0.lock();
             answers.retain(|_, answer| answer.peek().is_none_or(|(at, _)| at.elapsed() < FRESH));
             if answers.len() >= MAX_QUESTIONS && !answers.contains_key(&question) {
-                return Err(Problem::new(
-                    StatusCode::TOO_MANY_REQUESTS,
-                    "the console has too much to look up",
-                ));
+                let given = answers.iter().filter_map(|(asked, answer)| Some((answer.peek()?.0, asked)));
+                let Some(oldest) = given.min_by_key(|&(at, _)| at).map(|(_, asked)| asked.clone()) else {
+                    let why = "the console has too much to look up";
+                    return Err(Problem::new(StatusCode::TOO_MANY_REQUESTS, why));
+                };
+                answers.remove(&oldest);
             }
             let start = || {
                 let answer = find.map(|found| (Instant::now(), found)).boxed().shared();
@@ -52,5 +55,23 @@ impl Recent {
     /// After a change, nothing from before it may be shown.
     pub fn forget(&self) {
         self.0.lock().clear();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn only_open_questions_keep_another_out() {
+        let (recent, uri) = (Recent::default(), |number| format!("/{number}").parse::<Uri>().unwrap());
+        let at_once = async || Ok(Written::of(&serde_json::Value::Null));
+        for number in 0..3 * MAX_QUESTIONS {
+            assert!(recent.answer(uri(number), at_once()).await.is_ok());
+        }
+        for number in 3 * MAX_QUESTIONS..4 * MAX_QUESTIONS {
+            assert!(recent.answer(uri(number), std::future::pending()).now_or_never().is_none());
+        }
+        assert!(recent.answer(uri(4 * MAX_QUESTIONS), at_once()).await.is_err());
     }
 }

@@ -154,6 +154,10 @@ async fn streams_and_the_console_name_their_callers_once() {
             json!({ "subject": subject, "via": via, "call": call, "target": target, "verdict": verdict });
         assert!(only_line(&guarded, wanted).await["address"].is_string());
     }
+    for via in ["console", "native"] {
+        let line = only_line(&guarded, json!({ "via": via, "call": "suspend" })).await;
+        assert_eq!(line["detail"], json!({ "duration": runnel_client::NEVER }));
+    }
     for call in ["suspend", "resume", "delete"] {
         only_line(&guarded, json!({ "node_certificate": true, "call": call })).await;
     }

@@ -4,7 +4,7 @@ use runnel_model::ids::ConnectionId;
 use runnel_proto::Error;
 use runnel_proto::grants::{Action, Scope};
 use runnel_proto::name::or_default;
-use runnel_proto::wire::{Call, call};
+use runnel_proto::wire::{Call, call, suspend};
 use serde_json::{Value, json};
 
 use super::rights::needs_admin_to_trim;
@@ -98,6 +98,11 @@ fn classify(call: &Call, kind: &call::Kind, cx: &LeaderContext) -> (&'static str
 fn detail(kind: &call::Kind) -> Value {
     match kind {
         call::Kind::Delete(delete) => json!({ "force": delete.force }),
+        call::Kind::Suspend(suspend) => match suspend.end {
+            Some(suspend::End::Duration(millis)) => json!({ "duration": millis }),
+            Some(suspend::End::Until(time)) => json!({ "until": time }),
+            None => Value::Null,
+        },
         call::Kind::Skip(message) => json!({ "message": message.to_string() }),
         _ => Value::Null,
     }
