@@ -885,3 +885,5 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [4569](4569-a-quiet-shard-s-backup-had-what-had-expired.md) A backup went by a shard's last entry, and so revived channels that had expired since.
 - [4500](4500-the-proxy-waited-for-the-end.md) A test's proxy waited for a connection to end.
 - [4501](4501-a-reckoning-lowered-the-latest-bound.md) A reckoning lowered the latest bound on the time.
+- [4570](4570-three-faults-of-an-archive-s-storage-and-clock.md) A bad sector stopped every restore and backup, a short outage blocked earlier backups, and a fast clock pruned young ones.
+- [4571](4571-the-list-of-suspended-channels.md) The console's list failed from 40,000 channels on, failed others' searches, and left suspensions out.

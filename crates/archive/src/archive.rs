@@ -178,7 +178,15 @@ impl Archive {
         self.objects.put(name, seal(message, format, self.location.key.as_ref()))
     }
 
-    pub(crate) fn read_sealed<T: Message + Default>(&self, name: &str) -> Result<T, Error> {
+    /// Reads a plan, or the record of an erasure or a salvage. A bad sector there is damage, which every command can get past.
+    pub(crate) fn read_record<T: Message + Default>(&self, name: &str) -> Result<T, Error> {
+        self.read_sealed(name).map_err(|error| match error.is_bad_sector() {
+            true => Error::damaged(&self.objects.path(name), "has a sector that can't be read"),
+            false => error,
+        })
+    }
+
+    fn read_sealed<T: Message + Default>(&self, name: &str) -> Result<T, Error> {
         unseal(&self.objects.get(name)?, self.location.key.as_ref(), &self.objects.path(name))
     }
 }

@@ -138,7 +138,7 @@ pub fn require_topics(archive: &Archive, mut topics: Vec<&String>) -> Result<(),
 }
 
 fn read_record(archive: &Archive, backup: &str) -> Result<Option<Erasure>, Error> {
-    match archive.read_sealed::<Erasure>(&record_file(backup)) {
+    match archive.read_record::<Erasure>(&record_file(backup)) {
         Err(Error::Damaged { .. }) => Ok(None),
         record => Ok(Some(record?).filter(|it| it.backup == backup)),
     }

@@ -45,6 +45,14 @@ pub enum Error {
 }
 
 impl Error {
+    /// Whether a disk has failed to read some bytes, which is also how some file systems report a flipped bit.
+    pub(crate) fn is_bad_sector(&self) -> bool {
+        let Error::Io { cause, .. } = self else { return false };
+        let first = cause.get_ref().map(|inner| inner as &(dyn std::error::Error + 'static));
+        let causes = std::iter::successors(first, |cause| cause.source());
+        causes.filter_map(|cause| cause.downcast_ref()).any(runnel_store::is_bad_sector)
+    }
+
     pub(crate) fn io(path: &Path) -> impl Fn(io::Error) -> Error {
         move |cause| Error::Io { path: path.into(), cause }
     }

@@ -132,7 +132,7 @@ impl<'a> PackReader<'a> {
         let mut blobs = Vec::from_iter(blobs);
         blobs.sort_unstable_by_key(|blob| (blob.file, blob.offset));
         let mut wanted = BTreeMap::<u32, Vec<Range<u64>>>::new();
-        for blob in blobs {
+        for blob in &blobs {
             let (ranges, start) = (wanted.entry(blob.file).or_default(), u64::from(blob.offset));
             let end = start + u64::from(blob.length);
             match ranges.last_mut() {
@@ -140,7 +140,7 @@ impl<'a> PackReader<'a> {
                 _ => ranges.push(start..end),
             }
         }
-        let (archive, files) = (self.archive, self.files);
+        let (archive, files, blobs) = (self.archive, self.files, &blobs);
         let fetch_file = async |(number, ranges): (u32, Vec<Range<u64>>)| {
             let file =
                 files.get(number as usize).ok_or_else(|| Error::damaged(archive.path(), "lacks a file"))?;
@@ -148,8 +148,13 @@ impl<'a> PackReader<'a> {
                 // A file that is cut short still has its first blobs.
                 Err(Error::Damaged { .. }) => match archive.objects.download(&file.name).await {
                     Err(Error::Damaged { .. }) => return Ok(Vec::new()),
+                    Ok(whole) if whole.is_empty() => return Ok(Vec::new()),
                     whole => return Ok(vec![((number, 0), whole?)]),
                 },
+                Err(error) if error.is_bad_sector() => {
+                    return fetch_singly(archive, file, blobs.iter().filter(|blob| blob.file == number))
+                        .await;
+                }
                 parts => parts?,
             };
             Ok::<_, Error>(Vec::from_iter(ranges.iter().map(|range| (number, range.start)).zip(parts)))
@@ -166,8 +171,33 @@ impl<'a> PackReader<'a> {
             |why| Error::damaged(&self.archive.objects.path(&self.files[blob.file as usize].name), why);
         let part = self.fetched.range((blob.file, 0)..=(blob.file, blob.offset.into())).next_back();
         let ((_, start), part) = part.ok_or_else(|| damaged("is missing"))?;
+        if part.is_empty() {
+            return Err(damaged("has a sector that can't be read"));
+        }
         let from = (u64::from(blob.offset) - start) as usize;
         let sealed = part.get(from..from + blob.length as usize).ok_or_else(|| damaged("is cut short"))?;
         open_blob(key_of(blob), sealed, &mut self.decompressor).map_err(damaged)
     }
+}
+
+/// So that a bad sector costs only the blobs that it touches. Those are empty.
+async fn fetch_singly(
+    archive: &Archive,
+    file: &File,
+    blobs: impl Iterator<Item = &Blob>,
+) -> Result<Vec<((u32, u64), Bytes)>, Error> {
+    let mut parts = Vec::new();
+    for blob in blobs {
+        let range = u64::from(blob.offset)..u64::from(blob.offset) + u64::from(blob.length);
+        let part = match archive
+            .objects
+            .get_ranges(&file.name, std::slice::from_ref(&range), Some(file.bytes))
+            .await
+        {
+            Err(error) if error.is_bad_sector() || matches!(error, Error::Damaged { .. }) => Bytes::new(),
+            part => part?.remove(0),
+        };
+        parts.push(((blob.file, range.start), part));
+    }
+    Ok(parts)
 }

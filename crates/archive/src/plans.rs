@@ -110,7 +110,7 @@ impl Archive {
         let mut plans = Plans::default();
         for name in self.objects.children(PLANS)? {
             let Ok(id) = u64::from_str_radix(&name, 16) else { continue };
-            match self.read_sealed::<Plan>(&plan_file(&name)) {
+            match self.read_record::<Plan>(&plan_file(&name)) {
                 Ok(plan) if plan.cluster.id == id => plans.intact.push(plan),
                 Ok(_) | Err(Error::Damaged { .. }) => {
                     plans.damaged.push((id, self.objects.path(&plan_file(&name))))

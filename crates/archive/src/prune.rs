@@ -91,9 +91,12 @@ fn first_to_retain(backups: &[Listed], retention: Retention, now: u64) -> usize 
         if let Some(backup) = &listed.outline {
             let entries = backup.shards.iter().map(|shard| shard.time).filter(|&time| time <= now);
             date = date.min(entries.fold(backup.taken_at, u64::max));
-            newest.get_or_insert(date);
+            // A backup of folders is dated by one machine's clock, so it ages the others only as far as its entries do.
+            let last_entry = backup.shards.iter().map(|shard| shard.time).max().filter(|_| !backup.is_online);
+            newest.get_or_insert(last_entry.map_or(date, |time| date.min(time)));
         }
-        let is_young = retention.within.is_some_and(|span| newest.unwrap_or(date) - date <= span);
+        let is_young =
+            retention.within.is_some_and(|span| newest.unwrap_or(date).saturating_sub(date) <= span);
         // A backup whose manifest can't be read now may use any file of the one before.
         let is_base_of_unread = first == place + 1 && backups[first].outline.is_none();
         if newer < retention.last.max(1) || is_young || is_base_of_unread {
@@ -161,6 +164,7 @@ mod tests {
         assert_eq!(first_retained(&[(5_000, 70), (80, 80), (92, 92), (99, 99)]), 2);
         assert_eq!(first_retained(&[(80, 80), (92, 92), (1, 95), (99, 99)]), 1);
         assert_eq!(first_retained(&[(70, 5_000), (80, 5_000), (99, 5_000)]), 2);
+        assert_eq!(first_retained(&[(5, 5), (15, 15), (18, 18), (100, 20)]), 1);
         assert_eq!(first_retained(&[(5, 5), (15, 15), (20, 20)]), 1);
     }
 }

@@ -161,7 +161,7 @@ impl Archive {
         for name in self.objects.children(SALVAGES)? {
             let numbers = Vec::from_iter(name.split('-').map(|part| u64::from_str_radix(part, 16)));
             let [Ok(cluster_id), Ok(epoch), Ok(number)] = numbers[..] else { continue };
-            let record = match self.read_sealed::<Salvage>(&format!("{SALVAGES}/{name}")) {
+            let record = match self.read_record::<Salvage>(&format!("{SALVAGES}/{name}")) {
                 Ok(record) if (record.cluster_id, record.epoch) == (cluster_id, epoch) => record,
                 Ok(_) | Err(Error::Damaged { .. } | Error::OtherKey(_)) => {
                     Salvage { cluster_id, epoch, ..Salvage::default() }

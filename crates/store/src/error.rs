@@ -77,7 +77,7 @@ impl Error {
 }
 
 /// Whether a read has failed because the device could not give the bytes, or the file system found them corrupt.
-pub(crate) fn is_bad_sector(error: &io::Error) -> bool {
+pub fn is_bad_sector(error: &io::Error) -> bool {
     match Errno::from_io_error(error) {
         Some(Errno::IO | Errno::BADMSG) => true,
         // This is how ext4 and XFS report corrupt records of their own.

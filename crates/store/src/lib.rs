@@ -50,7 +50,7 @@ mod urgency;
 
 pub use backup::SpaceReader;
 pub use disk::{Disk, File, files_to_keep_open};
-pub use error::Error;
+pub use error::{Error, is_bad_sector};
 pub use folder::{Folder, Identity};
 pub use format2::{Migrated, MigrationError, migrate};
 pub use index::{Entries, Filter, Index, Lsm, Reach, Snapshot, Value, Verdict, Write};

@@ -150,10 +150,11 @@ fn copies<'a>(files: impl IntoIterator<Item = &'a File>) -> BTreeMap<PackId, Fil
     files.into_iter().filter_map(|file| Some((file.name.parse().ok()?, file.clone()))).collect()
 }
 
-/// A pack that is missing is empty.
+/// A pack that is missing, or has a bad sector, is empty.
 fn read_pack(objects: &Objects, name: &str) -> Result<Bytes, Error> {
     match objects.get(name) {
         Err(Error::Damaged { .. }) => Ok(Bytes::new()),
+        Err(error) if error.is_bad_sector() => Ok(Bytes::new()),
         bytes => bytes,
     }
 }

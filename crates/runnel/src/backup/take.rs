@@ -1,5 +1,6 @@
 //! `runnel backup --to`, of a running cluster or of stopped nodes' folders.
 
+use std::borrow::Borrow;
 use std::path::PathBuf;
 use std::process::ExitCode;
 use std::sync::Mutex;
@@ -78,11 +79,13 @@ pub fn run(args: Args, connection: &Connection) -> Result<ExitCode> {
 pub fn record_erasure(location: &Location, client: Builder, names: Names) -> Result<()> {
     let cluster = call(&client, async |client| client.describe().await)?;
     let absent = Vec::from_iter(names.topics.iter().filter(|it| cluster.topic(it.as_bytes()).is_none()));
-    runnel_archive::require_topics(&Archive::open(location)?, absent)?;
+    // Only an archive that has answered before outlasts its storage's errors, so it is opened once.
+    let archive = Archive::open(location)?;
+    runnel_archive::require_topics(&archive, absent)?;
     let options = BackupOptions { is_full: false, follows_erasure: true };
     let patience = units::parse_finite_duration(DEFAULT_PATIENCE)?;
-    let taken = back_up_cluster(|| Archive::open(location), client, options, DEFAULT_STREAMS, patience)?;
-    runnel_archive::record_erasure(&Archive::open(location)?, &taken.name, names)?;
+    let taken = back_up_cluster(|| Ok(&archive), client, options, DEFAULT_STREAMS, patience)?;
+    runnel_archive::record_erasure(&archive, &taken.name, names)?;
     note!(
         "Restores from {} leave the named channels out of every backup before {}, which has what the cluster has now.",
         location.path.display(),
@@ -93,8 +96,8 @@ pub fn record_erasure(location: &Location, client: Builder, names: Names) -> Res
 }
 
 /// The archive is opened only once the cluster has answered, so that a mistaken address creates no folder.
-fn back_up_cluster(
-    open: impl FnOnce() -> Result<Archive, Error>,
+fn back_up_cluster<A: Borrow<Archive>>(
+    open: impl FnOnce() -> Result<A, Error>,
     client: Builder,
     options: BackupOptions,
     streams: u8,
@@ -123,7 +126,7 @@ fn back_up_cluster(
         })
         .ok()
     };
-    match runnel_archive::back_up_cluster(source, &open()?, options, set_backed_up_at) {
+    match runnel_archive::back_up_cluster(source, open()?.borrow(), options, set_backed_up_at) {
         Err(Error::Denied(error)) => Err(Failure::Refused(error).into()),
         taken => Ok(taken?),
     }

@@ -228,14 +228,7 @@ async fn a_sector_that_cannot_be_read_is_repaired_while_another_node_is_dead() {
     use std::os::unix::fs::MetadataExt;
 
     let folder = tempfile::tempdir().unwrap();
-    let (library, order) = (folder.path().join("bad_sector.so"), folder.path().join("order"));
-    let source = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/processes/harness/bad_sector.c");
-    let mut compiler = std::process::Command::new("cc");
-    compiler.args(["-O2", "-shared", "-fPIC", "-o"]).arg(&library).arg(source).arg("-ldl");
-    assert!(compiler.status().expect("a C compiler is installed").success());
-
-    let environment =
-        vec![("LD_PRELOAD".into(), library.into()), ("BAD_SECTOR".into(), order.clone().into())];
+    let (environment, order) = bad_sector(folder.path());
     let harm = |_: &Path, segment: &Path, offset| {
         let draft = order.with_extension("new");
         fs::write(&draft, format!("{} {offset}", segment.metadata().unwrap().ino())).unwrap();
@@ -314,4 +307,15 @@ async fn what_was_set_aside_can_be_backed_up_and_restored() {
     let _node =
         program::Running::start(program::runnel(&format!("serve --listen {address} --data")).arg(data));
     ledger.verify(&disasters::client_of(&cluster, GOOD)).await;
+}
+
+/// The environment in which a program can't read one sector, and the file that says which.
+#[cfg(target_os = "linux")]
+pub fn bad_sector(folder: &Path) -> (Vec<(std::ffi::OsString, std::ffi::OsString)>, std::path::PathBuf) {
+    let (library, order) = (folder.join("bad_sector.so"), folder.join("order"));
+    let source = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/processes/harness/bad_sector.c");
+    let mut compiler = std::process::Command::new("cc");
+    compiler.args(["-O2", "-shared", "-fPIC", "-o"]).arg(&library).arg(source).arg("-ldl");
+    assert!(compiler.status().expect("a C compiler is installed").success());
+    (vec![("LD_PRELOAD".into(), library.into()), ("BAD_SECTOR".into(), order.clone().into())], order)
 }

@@ -194,3 +194,28 @@ async fn a_restore_fails_at_damage_that_its_plan_has_not_given_up() {
     let restore = format!("restore --plan {plan} --address a:1 --data restored --from archive");
     history.run(&restore).await.failed(1, "has not given that up");
 }
+
+#[cfg(target_os = "linux")]
+#[tokio::test(flavor = "multi_thread")]
+async fn a_sector_that_cannot_be_read_is_damage_to_the_extents_that_it_touches() {
+    use std::os::unix::fs::MetadataExt;
+
+    let history = History::of(Cluster::start_sharded(1, 1, 0));
+    let client = history.cluster.client().await;
+    for name in ["a", "b", "c"] {
+        client.send(name, random_body(10_000)).await.unwrap();
+    }
+    let pack = history.file(&history.back_up().await, ".pack");
+    let (environment, order) = crate::damage::bad_sector(history.place.path());
+    fs::write(order, format!("{} 2000", pack.metadata().unwrap().ino())).unwrap();
+    let run = async |words: &str| {
+        let mut command = program::runnel(words);
+        command.envs(environment.clone()).env("RUNNEL_SERVERS", history.cluster.servers());
+        program::run(command.current_dir(&history.place)).await
+    };
+    let restored = run("restore --as-copy --accept-data-loss --data restored --from archive").await;
+    assert!(restored.stderr.contains("of 1 of the messages"), "{restored:?}");
+    restored.ok();
+    run("backup --to archive").await.ok();
+    run("backup verify archive").await.ok();
+}

@@ -236,3 +236,20 @@ async fn an_erasure_is_ordered_before_its_archive_is_read_and_keeps_to_its_timeo
     erase.end().await.failed(1, "has not been told");
     assert_ne!(history.cluster.description().await.erase_before, 0);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_error_of_the_archive_just_after_an_erasure_s_backup_is_outlasted() {
+    use crate::harness::lying_store::{Lie, LyingStore};
+
+    let (history, store) = (history::History::begin(), LyingStore::start().await);
+    history.begin_with(&store, "backup --to").end().await.ok();
+    // The library does not repeat a request that has this status, so each lie is an error of its own.
+    let (mut has_manifest, mut lies) = (false, 2);
+    store.lie(move |request| {
+        has_manifest |= request.method == "PUT" && request.key.ends_with("/manifest");
+        let is_lie = has_manifest && request.key.is_empty() && lies > 0;
+        lies -= i32::from(is_lie);
+        is_lie.then_some(Lie::Status(400))
+    });
+    history.begin_with(&store, "cluster erase --prefix alice/ --archive").end().await.ok();
+}
