@@ -882,8 +882,18 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [4566](4566-releases-did-not-see-each-other-s-backups.md) An undone upgrade's backup passed for the newest, and `34fe1255` restored past later backups and erasures.
 - [4567](4567-a-restore-lost-what-its-plan-had-not-named.md) With `--accept-data-loss`, files that vanished after the plan became damaged messages in silence.
 - [4568](4568-replaced-machines-went-on-serving.md) After a restore onto other addresses, the old machines came back and acknowledged messages.
-- [4569](4569-a-quiet-shard-s-backup-had-what-had-expired.md) A backup went by a shard's last entry, and so revived channels that had expired since.
 - [4500](4500-the-proxy-waited-for-the-end.md) A test's proxy waited for a connection to end.
 - [4501](4501-a-reckoning-lowered-the-latest-bound.md) A reckoning lowered the latest bound on the time.
 - [4570](4570-three-faults-of-an-archive-s-storage-and-clock.md) A bad sector stopped every restore and backup, a short outage blocked earlier backups, and a fast clock pruned young ones.
 - [4571](4571-the-list-of-suspended-channels.md) The console's list failed from 40,000 channels on, failed others' searches, and left suspensions out.
+- [4502](4502-a-page-copied-all-unsaved-records.md) Each page of a listing copied all unsaved records.
+- [4503](4503-overlapping-pools-copied-a-backlog.md) Overlapping pools each copied the backlog.
+- [4504](4504-short-reads-waited-behind-replays.md) Short reads waited behind long replays.
+- [4505](4505-a-voter-far-behind-passed-for-ready.md) A voter that was far behind passed for ready.
+- [4506](4506-status-was-healthy-beside-lost-messages.md) Status was healthy beside lost messages.
+- [4507](4507-a-failed-transfer-demanded-unpacked-room.md) A failed transfer demanded room for unpacked messages, for good.
+- [4508](4508-a-quiet-log-outgrew-its-work.md) A quiet log grew faster than its work said.
+- [4509](4509-four-seeds-failed-for-the-judge-or-the-simulator.md) Four seeds failed for the judge or the simulator.
+- [4510](4510-a-backup-revived-expired-channels.md) A quiet shard's backup revived channels that had expired.
+- [4511](4511-an-upload-in-a-failover-lost-its-holds.md) An upload during a failover lost its client's holds.
+- [4512](4512-a-backlog-kept-a-shard-from-opening.md) A backlog kept a client from opening a shard.
