@@ -897,3 +897,4 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [4510](4510-a-backup-revived-expired-channels.md) A quiet shard's backup revived channels that had expired.
 - [4511](4511-an-upload-in-a-failover-lost-its-holds.md) An upload during a failover lost its client's holds.
 - [4512](4512-a-backlog-kept-a-shard-from-opening.md) A backlog kept a client from opening a shard.
+- [4572](4572-one-pack-or-full-disks-stopped-every-backup.md) One failing pack of cold history, or nearly full disks, stopped every backup.

@@ -22,7 +22,10 @@ pub fn back_up(folders: &[PathBuf], to: &Location, options: BackupOptions, now: 
     let (archive, mut left_out) = (Archive::open_or_create(to)?, Vec::new());
     loop {
         let error = match write(&sources, &archive, options, now) {
-            Ok(taken) => return Ok(Taken { left_out, ..taken }),
+            Ok(mut taken) => {
+                taken.left_out.append(&mut left_out);
+                return Ok(taken);
+            }
             Err(error) => error,
         };
         let Error::Folder { path, cause: runnel_store::Error::Damaged(_) } = &error else {

@@ -35,7 +35,7 @@ pub struct Taken {
     pub manifest: Manifest,
     /// How much has been written to the archive for it.
     pub written_bytes: u64,
-    /// Why some of the folders were left out.
+    /// Why some of the folders, or some packs of cold history, were left out.
     pub left_out: Vec<Error>,
 }
 
@@ -187,7 +187,7 @@ impl<'a> Draft<'a> {
             name: self.name.clone(),
             manifest,
             written_bytes: self.written_bytes(),
-            left_out: Vec::new(),
+            left_out: std::mem::take(self.cold_packs.failures.get_mut()),
         })
     }
 }

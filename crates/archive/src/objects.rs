@@ -191,6 +191,20 @@ impl Objects {
         RUNTIME.block_on(self.download(name))
     }
 
+    /// Like [`Objects::get`], for a caller that can do without the file. The outer error is that of the whole storage, and the
+    /// inner one that of this file alone.
+    pub fn get_if_readable(&self, name: &str) -> Result<Result<Bytes, Error>, Error> {
+        let had_worked = self.has_worked.load(Relaxed);
+        match self.get(name) {
+            Err(error @ Error::Io { .. }) => {
+                RUNTIME.block_on(self.persist(name, || self.listed_size(name)))?;
+                // The first call has had no patience.
+                Ok(if had_worked { Err(error) } else { self.get(name) })
+            }
+            read => Ok(read),
+        }
+    }
+
     pub async fn download(&self, name: &str) -> Result<Bytes, Error> {
         let verdict = self.persist(name, || self.try_get(name)).await?;
         verdict.map_err(|why| Error::damaged(&self.path(name), why))

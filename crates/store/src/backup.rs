@@ -31,6 +31,9 @@ const PAGE_TIME: Duration = Duration::from_millis(20);
 /// The clock is read once for so many messages.
 const MESSAGES_PER_CLOCK_READING: u64 = 16;
 
+/// On a nearly full disk, a backup may keep replaced tables of up to the reserve divided by this.
+const RESERVE_DIVISOR: u64 = 16;
+
 /// The checkpoint that is kept for a backup.
 #[derive(Default)]
 pub struct BackupPin(Mutex<Pinned>);
@@ -55,9 +58,16 @@ impl BackupPin {
         }
     }
 
-    /// Fails the backup. Its id stays, so that no later checkpoint takes this one's place.
-    pub fn release(&self) {
-        let _old = self.0.lock().view.take();
+    /// Fails the backup if its checkpoint keeps tables that the index has replaced, and that take room worth having. Its id stays,
+    /// so that no later checkpoint takes this one's place.
+    pub fn give_up_room(&self, parts: &Parts) {
+        let Some(mut kept) = self.0.lock().view.as_ref().map(|view| view.index.hold_files()) else { return };
+        let present = parts.ledger.view().index.hold_files();
+        kept.retain(|number, _| !present.contains_key(number));
+        if kept.values().map(|file| file.bytes).sum::<u64>() > parts.options.reserve_bytes() / RESERVE_DIVISOR
+        {
+            let _old = self.0.lock().view.take();
+        }
     }
 
     pub fn is_held(&self) -> bool {

@@ -30,6 +30,8 @@ pub struct PackCopies {
     earlier: BTreeMap<PackId, File>,
     /// Each is locked while it is being chosen, since the halves of a split shard may ask for it together.
     chosen: Mutex<BTreeMap<PackId, Arc<Mutex<Option<File>>>>>,
+    /// Why the bucket has not given some packs. This backup lacks them, and the next tries again.
+    pub failures: Mutex<Vec<Error>>,
 }
 
 impl PackCopies {
@@ -39,6 +41,7 @@ impl PackCopies {
             folder: cluster.cold_folder().as_deref().map(open_objects).transpose()?,
             earlier: copies(earlier),
             chosen: Mutex::default(),
+            failures: Mutex::default(),
         })
     }
 
@@ -73,7 +76,10 @@ impl PackCopies {
         let lost = unreadable(&copied, extents);
         let is_whole = |bytes: &[u8], lost: &[u32]| lost.is_empty() && pack.of(bytes) == pack;
         if let Some(folder) = self.folder.as_ref().filter(|_| chosen.is_none() && !is_whole(&copied, &lost)) {
-            let original = read_pack(folder, &pack.to_string())?;
+            let original = folder.get_if_readable(&pack.to_string())?.unwrap_or_else(|error| {
+                self.failures.lock().extend(matches!(error, Error::Io { .. }).then_some(error));
+                Bytes::new()
+            });
             let lost_there = unreadable(&original, extents);
             if lost_there.len() < lost.len() || is_whole(&original, &lost_there) {
                 let (name, bytes) = (draft.file_name(pack), original.len() as u64);

@@ -180,6 +180,16 @@ fn a_gateway_s_answer_is_an_outage_and_neither_damage_nor_absence() {
 }
 
 #[test]
+fn one_file_s_failure_is_told_from_the_whole_storage_s() {
+    let (store, objects) = start();
+    objects.put("a/file", vec![7; 10]).unwrap();
+    store.set_gateway(|request| (!is_listing(request)).then(|| reply(400, "")));
+    assert_outage(objects.get_if_readable("a/file").unwrap());
+    store.set_gateway(|_| Some(reply(400, "")));
+    assert_outage(objects.get_if_readable("a/file"));
+}
+
+#[test]
 fn a_file_is_damaged_if_a_listing_agrees_even_where_missing_keys_are_denied() {
     let (store, objects) = start();
     objects.put("a/file-2", vec![7; 10]).unwrap();

@@ -6,10 +6,10 @@ use std::process::ExitCode;
 use std::sync::Mutex;
 use std::time::{Duration, Instant};
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use bytesize::ByteSize;
 use runnel_archive::format::Names;
-use runnel_archive::{Archive, BackupOptions, Error, Location, Progress, RunningCluster, Taken, now};
+use runnel_archive::{Archive, BackupOptions, Error, Location, Progress, RunningCluster, State, Taken, now};
 use runnel_client::{Builder, Client, Failure};
 
 use super::{KeyFile, contents, to_json, warn_of_gaps};
@@ -60,7 +60,8 @@ pub fn run(args: Args, connection: &Connection) -> Result<ExitCode> {
     connection
         .answer(format!("backup {name}\n{} Wrote {}.", contents(&manifest), ByteSize(written_bytes)), json)?;
     for error in left_out {
-        note!("warning: a folder has been left out. {error}");
+        let what = if matches!(error, Error::Folder { .. }) { "a folder" } else { "a pack of cold history" };
+        note!("warning: {what} has been left out. {error}");
     }
     warn_of_gaps(&manifest);
     if !manifest.is_complete() {
@@ -85,13 +86,27 @@ pub fn record_erasure(location: &Location, client: Builder, names: Names) -> Res
     let options = BackupOptions { is_full: false, follows_erasure: true };
     let patience = units::parse_finite_duration(DEFAULT_PATIENCE)?;
     let taken = back_up_cluster(|| Ok(&archive), client, options, DEFAULT_STREAMS, patience)?;
-    runnel_archive::record_erasure(&archive, &taken.name, names)?;
+    runnel_archive::record_erasure(&archive, &taken.name, names).with_context(|| {
+        format!(
+            "the earlier backups are blocked until `runnel backup name-erased ARCHIVE --backup {}` is given the same names",
+            taken.name
+        )
+    })?;
     note!(
         "Restores from {} leave the named channels out of every backup before {}, which has what the cluster has now.",
         location.path.display(),
         taken.name
     );
     warn_of_gaps(&taken.manifest);
+    if let Some(blocked) =
+        runnel_archive::list(&archive)?.backups.iter().find(|it| it.state == State::Blocked)
+    {
+        note!(
+            "warning: an earlier erasure has not recorded its names, so some backups can't be restored. `runnel backup verify \
+             ARCHIVE --backup {}` says how to mend that.",
+            blocked.name
+        );
+    }
     Ok(())
 }
 

@@ -196,7 +196,7 @@ impl Reclaimer {
         } = measure_room(parts)?;
         let nearly_full = gauge.judge_fullness(free, threshold);
         if nearly_full {
-            parts.backup_pin.release();
+            parts.backup_pin.give_up_room(parts);
         }
         let headroom = free.saturating_sub(merge_bytes + reserve / 2);
         // A nearly full node leads only shards that refuse sends anyway, and moving those is what makes room.

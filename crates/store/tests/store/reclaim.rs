@@ -289,6 +289,23 @@ fn readers_never_miss_a_message_that_is_being_moved() {
 }
 
 #[test]
+fn a_nearly_full_disk_keeps_a_backup_s_checkpoint_that_takes_no_room() {
+    use prost::Message;
+    use runnel_model::backup::{BackupRead, Query, Wanted};
+
+    let drive = Drive::new(0);
+    drive.set_capacity(1 << 20);
+    let mut rig = Rig::new(drive.open(Options { min_free_bytes: 1 << 20, ..TINY }).unwrap(), IDLE, HISTORY);
+    rig.send("backlog", 100);
+    rig.backup = Some(7);
+    rig.checkpoint().unwrap();
+    tidy(&rig.store).unwrap();
+    let query = Query { wanted: Some(Wanted::Summary(0)) }.encode_to_vec().into();
+    let read = Job::Backup(JobId(0), BackupRead { backup: 7, space: SPACE, query });
+    assert!(matches!(run(&rig.store, read), Ok(Done::BackupPage(_, Some(_)))));
+}
+
+#[test]
 fn a_nearly_full_disk_has_its_index_swept_without_waiting_for_the_scrub() {
     let drive = Drive::new(0);
     drive.set_capacity(1 << 20);

@@ -172,6 +172,7 @@ pub struct Rig {
     pub last_entry: (EntryHeader, Location),
     /// Goes with every checkpoint.
     pub erasure: ErasureOrder,
+    pub backup: Option<u64>,
     pub allows_sorting: bool,
     pub allows_blocks: bool,
     /// So many of a hundred messages are nameless. The same sends choose the same ones in every rig.
@@ -195,6 +196,7 @@ impl Rig {
             answered,
             last_entry,
             erasure,
+            backup: None,
             allows_sorting: false,
             allows_blocks: true,
             nameless_percent: 50,
@@ -348,6 +350,7 @@ impl Rig {
             next_space: SpaceId(10),
             changes: vec![changes],
             erasure: self.erasure,
+            backup: self.backup,
             allows_sorting: self.allows_sorting,
             allows_blocks: self.allows_blocks,
             ..Checkpoint::default()
