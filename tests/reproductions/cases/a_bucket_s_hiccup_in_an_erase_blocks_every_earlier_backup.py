@@ -33,7 +33,9 @@ def interfere(request: Request) -> bool:
         is_due = is_written and not request.key.endswith("/manifest")
     if is_due and not outage_began:
         outage_began = time.time()
-    return time.time() < outage_began + OUTAGE_SECONDS and request.answer(503, b"<Error><Code>SlowDown</Code></Error>")
+    return time.time() < outage_began + OUTAGE_SECONDS and request.answer(
+        503, b"<Error><Code>SlowDown</Code></Error>"
+    )
 
 
 bucket.interfere = interfere
