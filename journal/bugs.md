@@ -898,6 +898,8 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [4705](4705-the-retrying-fetch-never-ended.md) The retrying fetch never ended behind a refused append.
 - [4500](4500-the-proxy-waited-for-the-end.md) A test's proxy waited for a connection to end.
 - [4501](4501-a-reckoning-lowered-the-latest-bound.md) A reckoning lowered the latest bound on the time.
+- [4570](4570-three-faults-of-an-archive-s-storage-and-clock.md) A bad sector stopped every restore and backup, a short outage blocked earlier backups, and a fast clock pruned young ones.
+- [4571](4571-the-list-of-suspended-channels.md) The console's list failed from 40,000 channels on, failed others' searches, and left suspensions out.
 - [4502](4502-a-page-copied-all-unsaved-records.md) Each page of a listing copied all unsaved records.
 - [4503](4503-overlapping-pools-copied-a-backlog.md) Overlapping pools each copied the backlog.
 - [4504](4504-short-reads-waited-behind-replays.md) Short reads waited behind long replays.
@@ -922,3 +924,4 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [4514](4514-a-read-began-early-before-the-roll-call.md) A read began early just after its leader's clock was set.
 - [4515](4515-status-took-a-handover-for-an-outage.md) Status took a handover for an outage.
 - [4516](4516-pods-with-ipv6-addresses-never-started.md) Pods with IPv6 addresses never started.
+- [4572](4572-one-pack-or-full-disks-stopped-every-backup.md) One failing pack of cold history, or nearly full disks, stopped every backup.
