@@ -435,3 +435,5 @@ When you add an entry, add one line for it to the list where it belongs.
 - [4342](4342-where-the-time-goes-when-a-zone-is-lost.md) Where the time goes when a zone is lost, and each of the peak's targets beside its measurement.
 - [4440](4440-the-last-check.md) The last check: large messages slowed another subject, two reads begin early, and the examples and data of earlier releases still work.
 - [4490](4490-the-round-beside-its-targets.md) The open bugs, each target of the round beside its measurement, why CI had failed, and what was not done.
+- [4600](4600-a-removal-has-one-point-of-no-return.md) A removal has one point of no return.
+- [4601](4601-the-standby-is-fenced.md) The standby is fenced.

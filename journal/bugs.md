@@ -874,3 +874,20 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [3013](3013-the-last-check-of-the-bug-round.md) The last check of the promises after the fixes.
 - [3420](3420-a-time-has-come-when-most-clocks-have-reached-it.md) A time has come when most members' clocks have reached it.
 - [3421](3421-a-gap-destroys-nothing.md) A gap that no monotonic clock has measured destroys nothing.
+- [4602](4602-a-refused-removal-had-had-its-effects.md) A refused removal had had its effects.
+- [4603](4603-a-feed-kept-full-disks-from-being-freed.md) A feed kept full disks and quotas from being freed.
+- [4604](4604-late-lines-undid-the-standby.md) Late lines undid the standby.
+- [4605](4605-a-follower-s-deletion-took-the-standby-s-own-turn.md) A follower's deletion took the standby's own turn.
+- [4606](4606-a-standby-kept-a-gap.md) A standby kept a gap, or lacked results.
+- [4607](4607-a-refused-conversation-held-others-up.md) A conversation that the standby refused held others up.
+- [4608](4608-a-line-with-more-passed-for-a-repeat.md) A line with more than the stored turn passed for a repeat.
+- [4609](4609-characters-that-split-lines.md) Characters that split lines stopped a standby and a sink.
+- [4610](4610-typescript-imported-a-file-that-was-not-utf-8.md) TypeScript imported a file that was not UTF-8.
+- [4611](4611-an-earlier-server-wrote-no-event.md) A server of an earlier release wrote no event.
+- [4612](4612-a-lost-loan-lost-its-usage.md) A drain, a suspension and a skip lost usage.
+- [4613](4613-a-stop-shortened-an-answer.md) A stop shortened an answer.
+- [4614](4614-the-routers-took-different-requests.md) The routers took different requests.
+- [4615](4615-a-folder-s-token-read-its-namesake-s-answers.md) A folder's token read its namesake's answers.
+- [4616](4616-a-wait-dropped-the-step-beside-it.md) A wait dropped the step beside it.
+- [4617](4617-a-stop-crashed-a-typescript-server.md) A stop crashed a TypeScript server.
+- [4618](4618-a-large-result-repeated-its-step.md) A large result repeated an HTTP handler's step for ever.

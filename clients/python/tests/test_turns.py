@@ -1491,6 +1491,11 @@ async def test_another_server_takes_over_many_turns(
     def all_have(text: str) -> Callable[[], bool]:
         return lambda: all(text in each.turns.get("t", {}).get("text", "") for each in devices.values())
 
+    def has_outgrown_the_old_answer(device: Device) -> bool:
+        return len(device.turns["t"]["text"]) > max(
+            len(it.get("turn", {}).get("text", "")) for it in device.events
+        )
+
     async with server(cluster, "old", topic) as old:
         async with background() as spawn:
             for number, (conversation, device) in enumerate(devices.items()):
@@ -1506,6 +1511,8 @@ async def test_another_server_takes_over_many_turns(
                     for _ in devices:
                         await old.prints("ended")
                 for conversation, device in devices.items():
+                    # A stop would keep the earlier answer while that is the longer.
+                    await until(functools.partial(has_outgrown_the_old_answer, device))
                     await turns.stop(conversation)
                     await device.sees("t", status="stopped")
 

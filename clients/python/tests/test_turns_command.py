@@ -203,13 +203,25 @@ async def test_a_stop_cuts_the_handler_off_and_sigterm_does_not(
         assert await server.process.wait() == 0
 
 
+async def test_a_handler_that_gives_up_at_a_result_that_is_too_large_fails_its_turn(
+    cluster: Cluster, topic: str, turns: Turns, device: Device, puppet: Puppet, http: aiohttp.ClientSession
+) -> None:
+    async with command(cluster, topic, puppet.url):
+        await device.sees(await turns.send("c", [['"a"\n', None], [DONE]], id="a"), text="a")
+        step = {"name": "s", "result": "x" * ((1 << 20) - 40)}
+        assert await post(http, f"{puppet.calls[0]['steps_url']}/end", step) == 413
+        puppet.goes_on.set()
+        await until(lambda: device.turns["a"]["ended_at"])
+        assert (device.turns["a"]["error"]["code"], len(puppet.calls)) == ("too_large", 1)
+
+
 async def test_the_routes_are_those_of_the_libraries(
     cluster: Cluster, topic: str, turns: Turns, puppet: Puppet, http: aiohttp.ClientSession, spawn: Spawn
 ) -> None:
     async with command(cluster, topic, puppet.url, "--when-busy=reject", "--prefix=/") as server:
         url, page = f"{server.url}/ada/%C3%A4%2F1", Device()
         watching = spawn(page.watch(events_from(http, url)))
-        first = {"id": "a", "content": [[None, '"hi"\n', DONE], 2**70, "\ud83d"]}
+        first = {"id": "a", "content": [[None, '"hi"\n', DONE], 2**53, "\ud83d"]}
         assert [await post(http, f"{url}/messages", first, traceparent=TRACE) for _ in "12"] == [202, 202]
         assert await post(http, f"{url}/messages", {"content": 1}) == 409
         puppet.goes_on.set()
@@ -233,6 +245,7 @@ async def test_the_routes_are_those_of_the_libraries(
         assert "runnel_first_token_seconds_count{} 2" in metrics
 
         bodies: list[object] = [[], {}, {"id": 1, "content": 1}, {"content": 1, "parent": "nobody"}]
+        bodies += [{"content": 2**53 + 1}]
         assert [await post(http, f"{url}/messages", body) for body in bodies] == [400] * len(bodies)
         assert await post(http, f"{server.url}/{'x' * 231}/messages", first) == 400
         for method, path, status in [

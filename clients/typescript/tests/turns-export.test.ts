@@ -51,7 +51,9 @@ test("an export comes through a file, in several batches, and a repeat stores no
 test("a bad line is named, and an unfinished turn is in the way", async () => {
   const turns = await Turns.open(client, { topic: "bad" });
   await rejects(turns.import([turnOf(1), "", "{"]), /line 3: each line must be one JSON object/);
-  await rejects(turns.import([turnOf(2), Buffer.from("{}")]), /line 2: it is bytes/);
+  const [good, bad] = [Buffer.from(JSON.stringify(turnOf(2))), Buffer.from('{"content": "é"}', "latin1")];
+  await rejects(turns.import([good, bad]), /line 2: .*utf-8/);
+  await rejects(turns.import([bad.toString()]), /line 1: it is not in UTF-8/);
   await turns.send("ada/1", "?");
   await rejects(turns.import([turnOf(3)]), Busy);
   equal((await linesOf(turns, { conversation: "ada/1" })).length, 2);

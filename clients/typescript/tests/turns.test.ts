@@ -84,6 +84,37 @@ async function* echo(turn: Turn<string>): AsyncGenerator<string> {
   if (turn.content === "hang" && !turn.signal.aborted) await once(turn.signal, "abort");
 }
 
+test("a wait lets the steps beside it run first", async (t) => {
+  const { turns, serve, sees } = await setUp(t);
+  const ran: string[] = [];
+  serve(async function* (turn) {
+    const step = (name: string) => turn.step(name, () => ran.push(name));
+    await Promise.all([turn.wait("approval"), step("draft").then(() => step("notify"))]);
+    yield "never";
+  });
+  await sees(await turns.send("c", "?"), { status: "waiting" });
+  deepEqual(ran, ["draft", "notify"]);
+});
+
+test("a step or a call that nobody awaits is no unhandled rejection", async (t) => {
+  const { turns, serve, sees } = await setUp(t);
+  let step: Promise<unknown> | undefined;
+  serve(async function* (turn) {
+    let begun = () => {};
+    step = turn.step("title", () => (begun(), once(turn.signal, "abort")).then(() => null));
+    await new Promise<void>((resolve) => (begun = resolve));
+    yield "word";
+    await once(turn.signal, "abort");
+  });
+  const renaming = turns.rename("absent", "A title");
+  const id = await turns.send("c", "?");
+  await sees(id, { text: "word" });
+  await turns.stop("c");
+  await sees(id, { status: "stopped" });
+  await rejects(step!, /attempt at the turn has ended/);
+  await rejects(renaming, /NO_SUCH_CHANNEL/);
+});
+
 test("queued turns run one at a time, with their history", async (t) => {
   const { turns, device, serve, sees } = await setUp(t);
   let running = 0;

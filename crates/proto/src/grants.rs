@@ -115,6 +115,32 @@ impl Grants {
         if self.allows(action, scope) { Ok(()) } else { Err(forbidden(action, scope)) }
     }
 
+    /// Refuses the output of a conversation that they do not cover. An output is named `CONVERSATION/EPOCH`, so a prefix for
+    /// a folder also fits the outputs of the conversation that has the folder's name. `holds_turns` is asked only then.
+    #[inline]
+    pub fn check_output(
+        &self,
+        topic: &[u8],
+        name: &[u8],
+        holds_turns: impl FnOnce() -> bool,
+    ) -> Result<(), Error> {
+        let Some(turns) = topic.strip_suffix(b".output") else { return Ok(()) };
+        let digits = name.iter().rev().take_while(|it| it.is_ascii_digit()).count();
+        let Some(conversation) = name[..name.len() - digits].strip_suffix(b"/").filter(|_| digits > 0) else {
+            return Ok(());
+        };
+        let scopes = [Scope::Channel(topic, conversation), Scope::Channel(turns, conversation)];
+        let covers = |grant: &Grant| {
+            let group = grant.group.as_ref().map(String::as_bytes);
+            scopes.into_iter().any(|scope| grant.allows(grant.action, group, scope))
+        };
+        if self.all.iter().any(covers) || !holds_turns() {
+            Ok(())
+        } else {
+            Err(forbidden(Action::Read, scopes[1]))
+        }
+    }
+
     /// Checks the right to consume in one group. An empty name is `default`, as on the wire.
     #[inline]
     pub fn check_consume(&self, group: &[u8], scope: Scope) -> Result<(), Error> {

@@ -13,6 +13,7 @@
 
 #![deny(missing_docs)]
 
+mod body;
 mod conversation;
 mod engine;
 mod feed;

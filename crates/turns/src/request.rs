@@ -49,6 +49,7 @@ enum Op {
     Delete { conversation: String },
     DeleteAll { folder: String },
     Unlist { conversation: String },
+    CheckBody { body: String },
     CompactIndexes {},
     Subscribe { group: String },
     Consume(consumer::Consume),
@@ -127,6 +128,7 @@ pub fn begin(
         Op::Export(request) => task(export::export(topic, call, control, request)),
         Op::Import(request) => task(import::import(topic, request)),
         Op::Serve(settings) => task(server::serve(topic, call, control, settings)),
+        Op::CheckBody { body } => task(ready(crate::body::check(&body))),
         Op::Metrics {} => task(ready(Ok(topic.with_metrics(|metrics| metrics.to_text(&topic.name))))),
         Op::Sweep { quiet } => task(async move { outputs::sweep(&topic, quiet).await }),
         Op::Attempt { attempt, note } => {

@@ -2,8 +2,9 @@
 
 import { AsyncLocalStorage } from "node:async_hooks";
 import { once } from "node:events";
+import { setImmediate } from "node:timers/promises";
 
-import { ignore } from "../errors.js";
+import { handled, ignore } from "../errors.js";
 import * as limits from "../limits.js";
 import { type Part, type TurnState, withParts } from "./browser.js";
 import { type Link, encode } from "./link.js";
@@ -183,13 +184,10 @@ export class Attempt<Content> {
         void this.#note({ usage });
       },
       key: (name) => `${key}-${name}`,
-      step: <T>(name: string, run: () => T | Promise<T>) => this.#step(steps, name, run) as Promise<T>,
-      wait: async <T>(name: string, prompt: unknown = null, options = {}) => {
-        if (this.#waits.has(name))
-          throw new RangeError(`the turn has a wait named ${name} already; give each its own name`);
-        this.#waits.set(name, enclosingSteps.getStore() ?? []);
-        return replies.has(name) ? (replies.get(name) as T) : this.#wait(name, prompt, options);
-      },
+      step: <T>(name: string, run: () => T | Promise<T>) =>
+        handled(this.#step(steps, name, run) as Promise<T>),
+      wait: <T>(name: string, prompt: unknown = null, options = {}) =>
+        handled(this.#reply(replies, name, prompt, options) as Promise<T>),
     };
   }
 
@@ -219,13 +217,35 @@ export class Attempt<Content> {
     }
   }
 
+  async #reply(
+    replies: Map<string, unknown>,
+    name: string,
+    prompt: unknown,
+    options: object,
+  ): Promise<unknown> {
+    if (this.#waits.has(name))
+      throw new RangeError(`the turn has a wait named ${name} already; give each its own name`);
+    this.#waits.set(name, enclosingSteps.getStore() ?? []);
+    return replies.has(name) ? replies.get(name) : this.#wait(name, prompt, options);
+  }
+
   async #wait(name: string, prompt: unknown, options: { timeout?: number | Date }): Promise<never> {
     limits.checkOptions(options, ["timeout"]);
     const [{ signal }, until] = [this.#cancellation, dueOf(options.timeout ?? DEFAULT_WAIT_MS)];
     for (const own of enclosingSteps.getStore() ?? []) own.end();
-    for (let step; (step = [...this.#begun.values()].find(({ hasEnded }) => !hasEnded));) await step.ended;
+    await this.#awaitSteps();
     await this.#note({ wait: { wait: { name, prompt }, until } });
     if (!signal.aborted) await once(signal, "abort");
     throw signal.reason;
+  }
+
+  /** Returns after a whole turn of the event loop without a step, in which the code beside a wait can begin its next. */
+  async #awaitSteps(): Promise<void> {
+    for (;;) {
+      await setImmediate();
+      const running = [...this.#begun.values()].find(({ hasEnded }) => !hasEnded);
+      if (!running) return;
+      await running.ended;
+    }
   }
 }

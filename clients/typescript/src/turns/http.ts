@@ -5,6 +5,7 @@ import { MAX_MESSAGE_BYTES, checkOptions } from "../limits.js";
 import type { Code } from "../wire/runnel.js";
 import { BROWSER_JS } from "./browser-text.js";
 import { HttpError } from "./browser.js";
+import type { Link } from "./link.js";
 import { TRACE_HEADERS, activeHeaders } from "./tracing.js";
 import { Busy, LINK, NotWaiting, type Turns, type WhenBusy } from "./turns.js";
 
@@ -78,7 +79,7 @@ export function fetchHandler<Content>(
       if (!(await isAllowed(authorizeReply)))
         throw new HttpError(403, "you may not reply in this conversation");
     }
-    const body = await jsonOf(request);
+    const body = await jsonOf(turns[LINK], request);
     // The core refuses an id, a key or a name that is not text.
     const id = (body.id ?? undefined) as string | undefined;
     if (action === "stop") {
@@ -181,7 +182,7 @@ function decodeName(name: string): string {
   }
 }
 
-async function jsonOf(request: Request): Promise<Record<string, unknown>> {
+async function jsonOf(link: Link, request: Request): Promise<Record<string, unknown>> {
   // Another site's page cannot send this content type without permission, so it cannot use our cookies.
   if (request.headers.get("Content-Type")?.split(";")[0]?.trim().toLowerCase() !== "application/json")
     throw new HttpError(415, "the content type must be application/json");
@@ -193,28 +194,14 @@ async function jsonOf(request: Request): Promise<Record<string, unknown>> {
       throw new HttpError(413, `the body may have ${MAX_MESSAGE_BYTES} bytes at most`);
     chunks.push(chunk);
   }
-  let text, value;
+  let body;
   try {
-    text = new TextDecoder("utf-8", { fatal: true }).decode(Buffer.concat(chunks));
-    value = JSON.parse(text);
+    body = new TextDecoder("utf-8", { fatal: true }).decode(Buffer.concat(chunks));
   } catch {
     throw new HttpError(400, "the body is not JSON in UTF-8");
   }
-  checkIntegers(text);
-  if (typeof value !== "object" || !value || Array.isArray(value))
-    throw new HttpError(400, "the body must be a JSON object");
-  return value;
-}
-
-/** Refuses valid JSON with an integer that would be stored with other digits, such as most 64-bit ids. */
-function checkIntegers(json: string): void {
-  for (const [token] of json.matchAll(/"[^"\\]*(?:\\.[^"\\]*)*"|\d[\d.eE+-]*/g)) {
-    if (/^\d+$/.test(token) && String(Number(token)) !== token)
-      throw new HttpError(
-        400,
-        `JavaScript would round the integer ${token.slice(0, 40)}; send it as a string`,
-      );
-  }
+  await link.ask("check_body", { body });
+  return JSON.parse(body);
 }
 
 function errorResponse(error: unknown): Response {

@@ -9,7 +9,7 @@ import { randomUUID } from "node:crypto";
 import { onAbort } from "../aborts.js";
 import type { Client } from "../client.js";
 import { ENGINE } from "../engine.js";
-import { Refused, RunnelError, ignore } from "../errors.js";
+import { Refused, RunnelError, handled, ignore } from "../errors.js";
 import type { WaitOptions } from "../hold.js";
 import * as limits from "../limits.js";
 import { Attempt, type Handler } from "./attempt.js";
@@ -119,6 +119,18 @@ export class Turns<Content = unknown> {
   /** @hidden */
   readonly [LINK]: Link;
   readonly #watched = new Map<string, Shared<Content>>();
+
+  static {
+    // As with the client's own calls, a change that nobody awaits is still made, and its failure does not end the process.
+    for (const name of ["send", "stop", "reply", "rename", "trim", "delete", "deleteAll"] as const) {
+      const call = this.prototype[name] as (...given: unknown[]) => Promise<unknown>;
+      Object.defineProperty(this.prototype, name, {
+        value(this: Turns, ...given: unknown[]) {
+          return handled(call.apply(this, given));
+        },
+      });
+    }
+  }
 
   private constructor(link: Link) {
     this[LINK] = link;

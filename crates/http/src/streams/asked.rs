@@ -103,6 +103,8 @@ impl Asked {
             }
             _ => self.caller.check(action, scope),
         };
+        let verdict =
+            verdict.and_then(|()| self.caller.check_output(&self.topic, &self.name, &self.config.vitals));
         if action != Action::Send || verdict.is_err() {
             self.report(action, verdict.as_ref().err());
         }
@@ -123,12 +125,15 @@ impl Asked {
 
     /// The channel that a line of a batch names, if the caller may send to it. Each refusal goes to the audit log.
     pub fn channel_of_line(&self, topic: &Bytes, name: &Bytes) -> Result<Channel, Problem> {
-        self.caller.check(Action::Send, Scope::Channel(topic, name)).inspect_err(|error| {
-            let origin =
-                Origin { subject: self.caller.subject(), address: self.exchange.address, via: "http" };
-            let act = audited::act(&self.method, self.family, (topic, name), &[]);
-            audit::report(&self.config, origin, act, Some(error));
-        })?;
+        let verdict = self.caller.check(Action::Send, Scope::Channel(topic, name));
+        verdict.and_then(|()| self.caller.check_output(topic, name, &self.config.vitals)).inspect_err(
+            |error| {
+                let origin =
+                    Origin { subject: self.caller.subject(), address: self.exchange.address, via: "http" };
+                let act = audited::act(&self.method, self.family, (topic, name), &[]);
+                audit::report(&self.config, origin, act, Some(error));
+            },
+        )?;
         let channel = Channel::new(name.clone()).in_topic(topic.clone());
         Ok(self.caller.payer().iter().fold(channel, Channel::on_behalf_of))
     }

@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use runnel_auth::{Action, Grants, Scope, Verifier};
 use runnel_client::Error;
 use runnel_client::wire::Payer;
-use runnel_node::SubjectId;
+use runnel_node::{SubjectId, Vitals};
 
 use crate::access;
 
@@ -26,6 +26,12 @@ impl Caller {
 
     pub fn check_consume(&self, group: &[u8], scope: Scope) -> Result<(), Error> {
         self.0.as_ref().map_or(Ok(()), |(_, grants)| grants.check_consume(group, scope))
+    }
+
+    pub fn check_output(&self, topic: &[u8], name: &[u8], vitals: &Vitals) -> Result<(), Error> {
+        // A node that has yet to hear of the topic cannot say that it is a plain one.
+        let holds_turns = || vitals.cluster().topic(topic).is_none_or(|it| it.holds_turns);
+        self.0.as_ref().map_or(Ok(()), |(_, grants)| grants.check_output(topic, name, holds_turns))
     }
 
     pub fn administers(&self, scope: Scope) -> bool {

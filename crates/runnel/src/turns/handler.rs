@@ -118,7 +118,19 @@ impl Handler {
             Err(error) if error.is_connect() => (explain(error), None),
             Err(error) => return Ok(Ending::Died(explain(error))),
             Ok(response) => match response.status() {
-                StatusCode::OK => return self.read(number, response).await,
+                StatusCode::OK => {
+                    return match (self.read(number, response).await?, permit.lasting_refusal()) {
+                        // The handler has given up as it should, and another attempt would only run the step again.
+                        (Ending::Died(_), Some(StatusCode::PAYLOAD_TOO_LARGE)) => Ok(Ending::Failed {
+                            code: "too_large".into(),
+                            message: "a step's result is too large".into(),
+                        }),
+                        (Ending::Died(_), Some(status)) => {
+                            bail!("one of its steps was refused with {status}")
+                        }
+                        (ending, _) => Ok(ending),
+                    };
+                }
                 status @ (StatusCode::TOO_MANY_REQUESTS | StatusCode::SERVICE_UNAVAILABLE) => {
                     let seconds = response
                         .headers()

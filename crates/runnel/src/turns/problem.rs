@@ -38,6 +38,14 @@ impl IntoResponse for Problem {
 }
 
 pub async fn read_object(headers: &HeaderMap, body: Body) -> Result<Fields, Problem> {
+    parse_object(&read_json(headers, body).await?)
+}
+
+pub fn parse_object(json: &str) -> Result<Fields, Problem> {
+    serde_json::from_str(json).map_err(|_| Problem::bad_request("the body must be a JSON object"))
+}
+
+pub async fn read_json(headers: &HeaderMap, body: Body) -> Result<String, Problem> {
     // Another site's page cannot send this content type without permission, so it cannot use our cookies.
     let kind = headers.get(header::CONTENT_TYPE).and_then(|kind| kind.to_str().ok()?.split(';').next());
     if !kind.is_some_and(|kind| kind.trim().eq_ignore_ascii_case("application/json")) {
@@ -50,5 +58,6 @@ pub async fn read_object(headers: &HeaderMap, body: Body) -> Result<Fields, Prob
         Problem(StatusCode::PAYLOAD_TOO_LARGE, format!("the body may have {MAX_MESSAGE_BYTES} bytes at most"))
     };
     let bytes = axum::body::to_bytes(body, MAX_MESSAGE_BYTES).await.map_err(too_large)?;
-    serde_json::from_slice(&bytes).map_err(|_| Problem::bad_request("the body must be a JSON object"))
+    let text = str::from_utf8(&bytes).map_err(|_| Problem::bad_request("the body is not JSON in UTF-8"))?;
+    Ok(text.strip_prefix('\u{feff}').unwrap_or(text).into())
 }

@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 
 use super::access::Access;
 use super::fields::Fields;
-use super::problem::{Problem, read_object};
+use super::problem::{Problem, parse_object, read_json};
 
 pub const TRACE_HEADERS: [&str; 2] = ["traceparent", "tracestate"];
 const BROWSER_JS: &str = include_str!("../../../../clients/python/src/runnel/turns/browser.js");
@@ -91,9 +91,9 @@ async fn dispatch(
     match action {
         "events" => routes.events(conversation.into(), head.headers, Range::of(&head.uri)?).await,
         "turns" => routes.page(call, Range::of(&head.uri)?).await,
-        "messages" => routes.send(call, read_object(&head.headers, body).await?, &head.headers).await,
+        "messages" => routes.send(call, routes.body(&head.headers, body).await?, &head.headers).await,
         _ => {
-            let body = read_object(&head.headers, body).await?;
+            let body = routes.body(&head.headers, body).await?;
             let call = ["id", "key", "name", "value"]
                 .iter()
                 .fold(call, |call, name| call.with(name, body.raw(name)));
@@ -122,6 +122,12 @@ impl Routes {
                 Err(Problem(StatusCode::FORBIDDEN, why.into()))
             }
         }
+    }
+
+    async fn body(&self, headers: &HeaderMap, body: Body) -> Result<Fields, Problem> {
+        let text = read_json(headers, body).await?;
+        self.link.ask("check_body", &Fields::of("body", &text).encode()).await?;
+        parse_object(&text)
     }
 
     async fn send(&self, call: Fields, body: Fields, headers: &HeaderMap) -> Result<Response, Problem> {

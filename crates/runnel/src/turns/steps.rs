@@ -21,7 +21,13 @@ use super::problem::{Problem, read_object};
 pub struct Steps {
     link: TurnsLink,
     origin: String,
-    attempts_by_secret: Arc<Mutex<HashMap<String, u64>>>,
+    attempts_by_secret: Arc<Mutex<HashMap<String, Permitted>>>,
+}
+
+struct Permitted {
+    attempt: u64,
+    /// The status of a request that was refused for a cause that another attempt would meet again.
+    lasting_refusal: Option<StatusCode>,
 }
 
 /// Lets an attempt store steps, until it is dropped.
@@ -37,7 +43,7 @@ impl Steps {
 
     pub fn permit(&self, attempt: u64) -> Permit<'_> {
         let secret = format!("{:032x}", rand::random::<u128>());
-        self.attempts_by_secret.lock().insert(secret.clone(), attempt);
+        self.attempts_by_secret.lock().insert(secret.clone(), Permitted { attempt, lasting_refusal: None });
         Permit { steps: self, secret }
     }
 
@@ -48,8 +54,20 @@ impl Steps {
             .with_state(self)
     }
 
-    async fn take(&self, secret: &str, step: Fields) -> Result<StatusCode, Problem> {
-        let attempt = self.attempts_by_secret.lock().get(secret).copied();
+    async fn take(&self, secret: &str, step: Result<Fields, Problem>) -> Result<StatusCode, Problem> {
+        let outcome = async { self.store(secret, step?).await }.await;
+        if let Err(Problem(status, _)) = outcome
+            && status.is_client_error()
+            && status != StatusCode::CONFLICT
+            && let Some(permitted) = self.attempts_by_secret.lock().get_mut(secret)
+        {
+            permitted.lasting_refusal = Some(status);
+        }
+        outcome
+    }
+
+    async fn store(&self, secret: &str, step: Fields) -> Result<StatusCode, Problem> {
+        let attempt = self.attempts_by_secret.lock().get(secret).map(|it| it.attempt);
         let why = "this attempt at the turn has ended, or --callback leads to another server";
         note(&self.link, attempt.ok_or_else(|| Problem(StatusCode::CONFLICT, why.into()))?, step).await?;
         Ok(StatusCode::NO_CONTENT)
@@ -62,7 +80,7 @@ async fn begin(
     headers: HeaderMap,
     body: Body,
 ) -> Result<StatusCode, Problem> {
-    let step = Fields::of("begin_step", read_object(&headers, body).await?.raw("name"));
+    let step = read_object(&headers, body).await.map(|it| Fields::of("begin_step", it.raw("name")));
     steps.take(&secret, step).await
 }
 
@@ -72,10 +90,14 @@ async fn end(
     headers: HeaderMap,
     body: Body,
 ) -> Result<StatusCode, Problem> {
-    steps.take(&secret, Fields::of("end_step", read_object(&headers, body).await?)).await
+    steps.take(&secret, read_object(&headers, body).await.map(|it| Fields::of("end_step", it))).await
 }
 
 impl Permit<'_> {
+    pub fn lasting_refusal(&self) -> Option<StatusCode> {
+        self.steps.attempts_by_secret.lock().get(&self.secret)?.lasting_refusal
+    }
+
     pub fn url(&self) -> String {
         format!("{}/steps/{}", self.steps.origin, self.secret)
     }

@@ -40,6 +40,7 @@ mod erased_backups;
 mod erasure;
 mod expiry;
 mod failover;
+mod feed;
 mod floods;
 mod flow;
 mod follows;

@@ -310,9 +310,16 @@ impl Watcher {
         self.conversation.pass_on(page);
         self.conversation.generation = page.generation;
         for message in &page.messages {
-            if self.conversation.transcript.output.is_some()
-                && matches!(Fields::of(&String::from_utf8_lossy(&message.body)).kind(), "start" | "end")
-            {
+            let (is_of_attempt, restores) = {
+                let body = String::from_utf8_lossy(&message.body);
+                let record = Fields::of(&body);
+                (matches!(record.kind(), "start" | "end"), record.is_true("restores"))
+            };
+            if is_of_attempt && restores {
+                // No event but a snapshot takes text back.
+                return Ok(false);
+            }
+            if self.conversation.transcript.output.is_some() && is_of_attempt {
                 // The output was closed before this record was written. Its last chunks may still be on their way.
                 *output = None;
                 self.finish_output().await?;

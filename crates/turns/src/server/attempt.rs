@@ -23,7 +23,9 @@ use crate::transcript::Turn;
 use crate::watched::{Watched, lock};
 
 /// How long an attempt's `end`, and so the next turn, waits for a cancelled handler to clean up.
-const CLEANUP: Duration = Duration::from_secs(1);
+pub(super) const CLEANUP: Duration = Duration::from_secs(1);
+/// How long an attempt that is abandoned tries to store its usage.
+const LAST_WORD: Duration = Duration::from_secs(2);
 /// How long an attempt's steps wait for archived ids, which may be in a bucket that fails.
 const LOOK_UP: Duration = Duration::from_secs(2);
 
@@ -78,6 +80,21 @@ enum News {
 }
 
 impl Worker<'_> {
+    /// Winds up a handler whose attempt gets no `end`, and stores its usage. Readers take that unless a later attempt has started.
+    pub(super) async fn abandon_attempt(&mut self) {
+        let Some(mut handler) = self.handler.take() else { return };
+        handler.wind_up().await;
+        let Some(record) = handler.draft.with(|draft| draft.usage_record()) else { return };
+        let (io, messages) = (&self.server.topic.io, vec![outgoing(record.with("epoch", self.token()))]);
+        let append = Append {
+            mode: Mode::Existing.into(),
+            messages,
+            expected_life: self.committed.life,
+            ..Append::default()
+        };
+        _ = io.ending_by(io.now() + LAST_WORD).append(self.conversation.channel(), append).await;
+    }
+
     /// Runs the handler for a turn whose `start` is stored, and records its `end`.
     pub(super) async fn answer(&mut self, turn: &Turn) -> Outcome<()> {
         let (server, token) = (self.server, self.token());
@@ -100,25 +117,14 @@ impl Worker<'_> {
         }
         server.topic.with_metrics(|metrics| metrics.count_attempt(ending.status));
         let (answer, kept, usage, resumed, problem) = draft.with(|it| {
-            (
-                std::mem::take(&mut it.answer),
-                it.kept,
-                std::mem::take(&mut it.usage),
-                it.resumed,
-                it.problem.take(),
-            )
+            (std::mem::take(&mut it.answer), it.kept, it.usage.clone(), it.resumed, it.problem.take())
         });
         if let Some(error) = problem {
             io.emit(Event::Problem { call: server.call, conversation: name, error });
         }
         let now = if ending.is_timed() { self.latest_time().await? } else { Since::default() };
-        self.record_answer(
-            ending.to_record(&turn.id, resumed, now),
-            (&answer, kept),
-            &usage,
-            Append::default(),
-        )
-        .await
+        let (record, answer) = ending.to_record_of(turn, (&answer, kept), resumed, now);
+        self.record_answer(record, answer, &usage, Append::default()).await
     }
 
     /// The latest that it can be now. An earlier reading gives only the earliest, from which a span would end too soon.

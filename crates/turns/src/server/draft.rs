@@ -78,7 +78,25 @@ impl Ending {
         self.until.is_some()
     }
 
-    pub fn to_record(&self, id: &str, resumed: Option<Resumed>, now: Since) -> Object {
+    /// The `end`, and the answer to record with it. A stop that finds a takeover's new answer still shorter than the one
+    /// that was cut off keeps that one, since readers have seen it.
+    pub fn to_record_of<'a>(
+        &self,
+        turn: &'a Turn,
+        (answer, recorded): (&'a Answer, Mark),
+        resumed: Option<Resumed>,
+        now: Since,
+    ) -> (Object, (&'a Answer, Mark)) {
+        let is_stop = matches!(self.status, Status::Stopped | Status::Interrupted);
+        match turn.cut_off.as_ref().filter(|earlier| is_stop && earlier.outdoes(answer)) {
+            Some(earlier) => {
+                (self.to_record(&turn.id, None, now).with("restores", true), (earlier, Mark::default()))
+            }
+            None => (self.to_record(&turn.id, resumed, now), (answer, recorded)),
+        }
+    }
+
+    fn to_record(&self, id: &str, resumed: Option<Resumed>, now: Since) -> Object {
         let until = self.until.map(|due| match due {
             Due::At(time) => time,
             Due::After(span) => now.time.saturating_add(span),
@@ -318,6 +336,11 @@ impl Draft {
 
     fn with_usage(&self, record: Object) -> Object {
         record.with("usage", &self.usage).with("usage_version", self.usage_version)
+    }
+
+    /// Gives nothing if this attempt has added no usage.
+    pub fn usage_record(&self) -> Option<Object> {
+        (self.usage_version > 0).then(|| self.with_usage(Object::of_type("usage").with("id", &self.id)))
     }
 
     pub fn has_news(&self) -> bool {

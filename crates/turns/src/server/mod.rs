@@ -23,6 +23,9 @@ use crate::request::Control;
 use crate::topic::Topic;
 use crate::watched::{Watched, lock};
 
+/// After its drain, a server waits at most this long for its handlers to clean up, and for their usage to be stored.
+const HANDOVER: Duration = Duration::from_secs(3);
+
 #[derive(Deserialize)]
 pub struct Serve {
     concurrency: u32,
@@ -46,6 +49,8 @@ struct Server {
     /// The host's call, which names the handler.
     call: u64,
     settings: Serve,
+    /// Set when its drain has passed.
+    is_leaving: Watched<bool>,
 }
 
 impl Server {
@@ -56,7 +61,7 @@ impl Server {
 
 /// Ends once it has been drained. Dropping it gives its loans back, so that other servers take over at once.
 pub async fn serve(topic: Topic, call: u64, control: Watched<Control>, settings: Serve) -> Outcome<()> {
-    let server = &Server { topic, call, settings };
+    let server = &Server { topic, call, settings, is_leaving: Watched::default() };
     let Topic { io, name, .. } = &server.topic;
     lock(&server.topic.registry).keep.insert(name.clone(), server.settings.keep);
     lock(&server.topic.registry).memory.forget_unfinished(name);
@@ -76,6 +81,10 @@ pub async fn serve(topic: Topic, call: u64, control: Watched<Control>, settings:
     });
     let limit = race::<Outcome<Duration>>(taking, outputs::keep_sweeping(&server.topic)).await?;
     drop(member);
-    io.within(limit, workers.collect::<()>()).await;
+    let mut ending = workers.collect::<()>();
+    if io.within(limit, &mut ending).await.is_none() {
+        server.is_leaving.update(|it| *it = true);
+        io.within(HANDOVER, ending).await;
+    }
     Ok(())
 }

@@ -24,7 +24,7 @@ use runnel_proto::wire::append::Mode;
 use runnel_proto::wire::{Append, Effects, Message, Producer, Send as Outgoing, effects};
 use runnel_proto::{Code, Position};
 
-use super::attempt::Handler;
+use super::attempt::{CLEANUP, Handler};
 use super::draft::{Ending, piece_bytes};
 use super::pieces::Pieces;
 use super::suspects::Suspicion;
@@ -155,8 +155,10 @@ pub(super) async fn run(server: &Server, loan: Loan) {
         reported_trim: loan.held.committed.seq,
         is_unconfirmed: false,
     };
-    let outcome = race(worker.work_unless_deleted(), pulse.keep_beating()).await;
-    worker.wind_up().await;
+    let left = || Err(refused(Code::Closed, "the server is stopping"));
+    let leaving = server.is_leaving.until(|is_leaving| is_leaving.then(left));
+    let outcome = race(worker.work_unless_deleted(), race(pulse.keep_beating(), leaving)).await;
+    worker.abandon_attempt().await;
     if let Err(failure) = outcome {
         return worker.give_up(failure).await;
     }
@@ -355,6 +357,7 @@ impl Worker<'_> {
     async fn start(&mut self) -> Outcome<Option<Turn>> {
         let (topic, name, token) = (&self.server.topic, &self.loan.name, self.token());
         let (mut races, mut foreign_epoch) = (0, 0);
+        self.await_last_usage().await?;
         loop {
             self.settle_interrupts().await?;
             let (transcript, now) = (&self.conversation.transcript, self.moment().await?);
@@ -387,8 +390,14 @@ impl Worker<'_> {
             }
             // Workers never commit an unfinished turn's message, so somebody has skipped this one.
             let halt = turn.halt.or((turn.seq <= self.loan.held.committed.seq).then_some(Status::Failed));
+            let mut answer = (&turn.answer, turn.recorded);
             let record = match halt {
-                Some(status) => Ending::halted(status).to_record(&turn.id, turn.resumed, Since::default()),
+                Some(status) => {
+                    let end;
+                    (end, answer) =
+                        Ending::halted(status).to_record_of(&turn, answer, turn.resumed, Since::default());
+                    end
+                }
                 None => {
                     if self.suspicion.is_none() {
                         self.suspicion = Some(Suspicion::admit(self.server, name, &turn, self.failures()));
@@ -414,9 +423,7 @@ impl Worker<'_> {
             let was_queued = halt.is_none() && turn.attempt == 0 && position.seq > turn.seq;
             let recorded = match was_queued {
                 true => self.record_with_content(record, &turn, conditions).await,
-                false => {
-                    self.record_answer(record, (&turn.answer, turn.recorded), &turn.usage, conditions).await
-                }
+                false => self.record_answer(record, answer, &turn.usage, conditions).await,
             };
             if unless(&[Code::WrongPosition], recorded)?.is_some() {
                 // A stop may have come first. Readers then ignore the `start`, unless the turn was running.
@@ -444,6 +451,22 @@ impl Worker<'_> {
                 return Ok(None);
             }
         }
+    }
+
+    /// A skip takes a running turn from its worker, which may be alive. That one stores its usage once its handler has cleaned up.
+    async fn await_last_usage(&mut self) -> Outcome<()> {
+        let (io, given_up_at) = (&self.loan.io, self.loan.io.now() + CLEANUP + SETBACK);
+        let is_due = |turn: &Turn| {
+            turn.status == Status::Running && turn.halt == Some(Status::Failed) && !turn.is_abandoned
+        };
+        while self.conversation.transcript.current().is_some_and(is_due) {
+            let news = self.loan.news_after(self.conversation.transcript.position);
+            if io.within(given_up_at.saturating_duration_since(io.now()), news).await.transpose()?.is_none() {
+                break;
+            }
+            self.conversation.catch_up().await?;
+        }
+        Ok(())
     }
 
     /// Appends a queued turn's first `start` with a copy of its content, so that a trim of the turns before it can take

@@ -187,6 +187,12 @@ impl Answer {
         Some(self.parts.len() - 1)
     }
 
+    /// Whether it is longer than another, which has no part but text that it lacks.
+    pub fn outdoes(&self, other: &Answer) -> bool {
+        self.bytes > other.bytes
+            && other.parts.iter().all(|part| part.text.is_some() || self.parts.contains(part))
+    }
+
     pub fn mark(&self) -> Mark {
         Mark {
             parts: self.parts.len(),

@@ -320,6 +320,11 @@ impl Transcript {
                 turn.note_step(record.get("name")?, true);
                 turn.take_usage(record);
             }
+            "usage" if record.get("epoch") == Some(self.summary.epoch) => {
+                let turn = Some(self.turn_mut(current?)).filter(|turn| turn.status == Status::Running)?;
+                turn.take_usage(record);
+                turn.is_abandoned = true;
+            }
             "reply" => changed.push(self.reply(current?, record, time)?),
             "replied" if self.output == Some(IMPORT_EPOCH) => {
                 let value: Json = record.get("value")?;
@@ -438,6 +443,10 @@ impl Transcript {
         self.output = Some(self.summary.epoch);
         let is_of_import = self.summary.epoch == IMPORT_EPOCH;
         let turn = self.record_answer(seq, record);
+        if turn.status == Status::Running && turn.cut_off.as_ref().is_none_or(|it| !it.outdoes(&turn.answer))
+        {
+            turn.cut_off = Some(turn.answer.clone());
+        }
         (turn.status, turn.resumed, turn.until) = (Status::Running, None, None);
         // Otherwise a sender could have a turn answered that then vanishes, and is never billed.
         turn.is_importing &= is_of_import;
@@ -450,7 +459,7 @@ impl Transcript {
         if let Some(parent) = record.get("parent") {
             turn.parent = parent;
         }
-        (turn.attempt, turn.interrupts) = (turn.attempt + 1, false);
+        (turn.attempt, turn.interrupts, turn.is_abandoned) = (turn.attempt + 1, false, false);
         if let Some(failures) = record.get("failures") {
             turn.note_company(failures, record.is_true("shared"));
         }
@@ -469,6 +478,7 @@ impl Transcript {
         let turn = self.record_answer(seq, record);
         (turn.status, turn.resumed, turn.error) = (status, record.get("resumed"), record.get("error"));
         (turn.until, turn.wait) = (record.get("until"), record.get("wait"));
+        turn.cut_off = None;
         turn.is_time_of_day = record.is_true("time_of_day");
         (turn.since, turn.paused_at) = (record.get("since").unwrap_or(Since::at(time)), time);
         match turn.halt {
@@ -535,7 +545,7 @@ impl Transcript {
     fn finish(&mut self, seq: u64, status: Status, time: u64) {
         let turn = self.turn_mut(seq);
         (turn.status, turn.ended_at) = (status, Some(time));
-        (turn.halt, turn.until, turn.wait) = Default::default();
+        (turn.halt, turn.until, turn.wait, turn.cut_off) = Default::default();
         let bytes = turn.keep_only_results() + turn.keep_begun_if_cut_short() + turn.answer.bytes();
         let turn = &self.turns[&seq];
         self.summary.size = self.summary.size.saturating_add(bytes as u64);

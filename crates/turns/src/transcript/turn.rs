@@ -112,6 +112,8 @@ pub struct Turn {
     pub answer: Answer,
     /// How much of the answer is in the conversation's own records. The rest is only in an output.
     pub recorded: Mark,
+    /// The longest answer that a takeover has cut off since the turn last paused.
+    pub cut_off: Option<Answer>,
     pub attempt: u32,
     /// For each count of failures at which it has run as a suspect, how often another turn shared its server.
     pub company: BTreeMap<u32, u32>,
@@ -133,6 +135,8 @@ pub struct Turn {
     pub usage: Usage,
     /// How many of the running attempt's additions `usage` includes.
     pub usage_version: u64,
+    /// Whether the running attempt has lost its loan, and has stored its last usage.
+    pub is_abandoned: bool,
     pub error: Option<Reason>,
     pub created_at: u64,
     pub started_at: Option<u64>,
@@ -203,6 +207,7 @@ impl Turn {
             halt: None,
             answer: Answer::default(),
             recorded: Mark::default(),
+            cut_off: None,
             attempt: 0,
             company: BTreeMap::new(),
             resumed: None,
@@ -216,6 +221,7 @@ impl Turn {
             begun: Vec::new(),
             usage: Usage::new(),
             usage_version: 0,
+            is_abandoned: false,
             error: None,
             created_at,
             started_at: None,

@@ -21,6 +21,7 @@ from ._states import Part, TurnState, decode, with_parts
 log = logging.getLogger("runnel")
 
 DEFAULT_WAIT = timedelta(days=7)
+_QUIET_ROUNDS = 32
 # The ends of the steps that the running code is inside of.
 _enclosing_steps: contextvars.ContextVar[tuple[asyncio.Event, ...]] = contextvars.ContextVar(
     "steps", default=()
@@ -172,9 +173,12 @@ class Turn:
                 raise LookupError(f"this turn was made without a reply named {name!r}")
             for own in _enclosing_steps.get():
                 own.set()
-            # This lets the steps begin that `asyncio.gather` has been given beside the wait.
-            await asyncio.sleep(0)
-            await self._await_steps()
+            # Code beside the wait needs a round of the event loop for each task on the way to its next step.
+            quiet_rounds = 0
+            while quiet_rounds < _QUIET_ROUNDS:
+                await asyncio.sleep(0)
+                quiet_rounds = quiet_rounds + 1 if all(map(asyncio.Event.is_set, self._begun.values())) else 0
+                await self._await_steps()
             await self._ask(note)
             await asyncio.Event().wait()
         return self.replies[name]

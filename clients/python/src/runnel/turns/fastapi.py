@@ -8,6 +8,7 @@ import functools
 import json
 import logging
 import re
+import urllib.parse
 from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine, Iterator
 from pathlib import Path
 from typing import Any, Literal
@@ -157,6 +158,7 @@ def router(
             handle = super().get_route_handler()
 
             async def handle_with_turns(request: Request) -> Response:
+                _check_path(request)
                 if not hasattr(routes, "turns") or late.is_left_behind:
                     with _http_errors():
                         await late.start(request.app)
@@ -197,7 +199,7 @@ def router(
     @routes.post("/{conversation:path}/messages", status_code=202)
     async def send(conversation: str, request: Request) -> dict[str, str]:
         await access.check(request, conversation)
-        body = await _json_of(request)
+        body = await _json_of(routes.turns, request)
         if "content" not in body:
             raise HTTPException(400, "the body must have a `content`")
         headers = active_headers() or {
@@ -214,20 +216,28 @@ def router(
     @routes.post("/{conversation:path}/stop", status_code=204)
     async def stop(conversation: str, request: Request) -> None:
         await access.check(request, conversation)
-        body = await _json_of(request)
+        body = await _json_of(routes.turns, request)
         with _http_errors():
             await routes.turns.stop(conversation, body.get("id"), key=body.get("key"))
 
     @routes.post("/{conversation:path}/reply", status_code=204)
     async def reply(conversation: str, request: Request) -> None:
         await access.check_reply(request, conversation)
-        body = await _json_of(request)
+        body = await _json_of(routes.turns, request)
         with _http_errors():
             await routes.turns.reply(
                 conversation, body.get("id", ""), body.get("value"), name=body.get("name")
             )
 
     return routes
+
+
+def _check_path(request: Request) -> None:
+    """The server decodes each bad byte to U+FFFD, which would give different names one conversation."""
+    try:
+        urllib.parse.unquote_to_bytes(request.scope.get("raw_path") or b"").decode()
+    except UnicodeDecodeError:
+        raise HTTPException(400, "a conversation's name must be percent-encoded UTF-8") from None
 
 
 def _last_in(request: Request) -> int | None:
@@ -282,7 +292,7 @@ async def _event_response(
     return StreamingResponse(body(), media_type="text/event-stream", headers=_EVENT_HEADERS)
 
 
-async def _json_of(request: Request) -> dict[str, Any]:
+async def _json_of(turns: Turns, request: Request) -> dict[str, Any]:
     # Another site's page cannot send this content type without permission, so it cannot use our cookies.
     if request.headers.get("content-type", "").partition(";")[0].strip().lower() != "application/json":
         raise HTTPException(415, "the content type must be application/json")
@@ -291,10 +301,10 @@ async def _json_of(request: Request) -> dict[str, Any]:
         body += chunk
         if len(body) > MAX_MESSAGE_BYTES:
             raise HTTPException(413, f"the body may have {MAX_MESSAGE_BYTES} bytes at most")
-    with contextlib.suppress(ValueError, RecursionError):
-        if isinstance(value := json.loads(body), dict):
-            return value
-    raise HTTPException(400, "the body must be a JSON object")
+    with contextlib.suppress(ValueError, RecursionError), _http_errors():
+        await turns._link.ask("check_body", body=(text := body.decode("utf-8-sig")))
+        return dict(json.loads(text))
+    raise HTTPException(400, "the body must be a JSON object in UTF-8")
 
 
 @contextlib.contextmanager

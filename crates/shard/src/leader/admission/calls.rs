@@ -25,6 +25,7 @@ use super::bindings::Binding;
 use super::deferred::DeferredCall;
 use super::deletes::{check_delete, finishes_deletion, is_for_removal};
 use super::intake::{Leave, check_intake, take_share};
+use super::reporters::check_reports;
 use super::rights::{check_rights, check_room, check_room_to_wait};
 use super::stored_commits::check_commit;
 use super::target::{Target, target, topic, topic_of_channel};
@@ -200,6 +201,16 @@ impl Leading<'_> {
         let token = Token(call.token);
         if token != Token(0) {
             self.recall_if_late(reply_to.connection, call)?;
+        }
+        if matches!(
+            kind,
+            call::Kind::Join(_) | call::Kind::Attach(Attach { loan: Some(_), .. }) | call::Kind::Commit(_)
+        ) && let Err(error) = check_reports(reply_to.connection, call, &self.cx)
+        {
+            if let call::Kind::Attach(Attach { loan: Some(loan), .. }) = kind {
+                self.parts.pools.end_membership(reply_to.connection, loan.member, &mut self.cx);
+            }
+            return Err(error);
         }
         let reason;
         let change = match kind {

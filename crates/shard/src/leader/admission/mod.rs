@@ -12,6 +12,7 @@ mod deletes;
 pub(super) mod forecasts;
 pub(super) mod intake;
 pub(super) mod latecomers;
+mod reporters;
 pub(super) mod rights;
 pub(super) mod rows;
 pub(super) mod stored_commits;

@@ -18,6 +18,9 @@ const FAILOVER_SLACK: usize = 4;
 fn check(grants: &Grants, cluster: &Cluster, call: &Call, kind: &call::Kind) -> Result<(), Error> {
     use call::Kind::*;
     let channel = Scope::Channel(&call.topic, &call.channel);
+    grants.check_output(&call.topic, &call.channel, || {
+        cluster.topic(&call.topic).is_some_and(|it| it.holds_turns)
+    })?;
     let (action, scope) = match kind {
         Send(_) => (Action::Send, channel),
         Append(append) => {

@@ -20,25 +20,27 @@ pub fn describe_channel(
     holders: Holders,
     cx: &LeaderContext,
 ) -> Option<ChannelInfo> {
+    let (topic, connection) = (cx.state.summary.eras(key.topic)?.topic(), cx.local.clients.all.get(&to));
+    if let Some(grants) = connection.and_then(|it| it.grants.as_deref()) {
+        grants.check_output(topic.name.as_bytes(), key.name, || topic.holds_turns).ok()?;
+    }
     let position = |seq| record.exists().then(|| record.position(seq));
-    let groups = cx.state.summary.eras(key.topic)?.topic().groups.iter().zip(&record.cursors).map(
-        |(group, cursor)| {
-            let connection = holders.connection_of(slot, cursor, cx);
-            let holder = connection.and_then(|connection| cx.local.clients.all.get(&connection));
-            let reason = Some(record.failure_reason(cursor))
-                .filter(|reason| !reason.is_empty() && may_consume(to, key, &group.name, cx));
-            GroupInfo {
-                name: group.name.clone(),
-                committed: position(cursor.committed),
-                unread: record.last - cursor.committed,
-                holder: holder
-                    .map(|connection| connection.name.clone())
-                    .or_else(|| cursor.is_leased().then(|| LEASE_HOLDER.into())),
-                paused: Some(cursor.paused()),
-                failure_reason: reason.unwrap_or_default().into(),
-            }
-        },
-    );
+    let groups = topic.groups.iter().zip(&record.cursors).map(|(group, cursor)| {
+        let connection = holders.connection_of(slot, cursor, cx);
+        let holder = connection.and_then(|connection| cx.local.clients.all.get(&connection));
+        let reason = Some(record.failure_reason(cursor))
+            .filter(|reason| !reason.is_empty() && may_consume(to, key, &group.name, cx));
+        GroupInfo {
+            name: group.name.clone(),
+            committed: position(cursor.committed),
+            unread: record.last - cursor.committed,
+            holder: holder
+                .map(|connection| connection.name.clone())
+                .or_else(|| cursor.is_leased().then(|| LEASE_HOLDER.into())),
+            paused: Some(cursor.paused()),
+            failure_reason: reason.unwrap_or_default().into(),
+        }
+    });
     Some(ChannelInfo {
         name: Bytes::copy_from_slice(key.name),
         exists: record.exists(),

@@ -326,6 +326,16 @@ impl Pools {
             .retain(|&number| number != id.number);
     }
 
+    /// The member finds out why when it joins again.
+    pub fn end_membership(&mut self, connection: ConnectionId, number: u64, cx: &mut LeaderContext) {
+        if self.numbers_of(connection).contains(&number) {
+            self.dismiss_member(MemberId { connection, number });
+            cx.local
+                .clients
+                .send(connection, event::Kind::Rejoin(Rejoin { shard: cx.shard.0, member: number }));
+        }
+    }
+
     /// Ends the pools of groups that are no more. Their members find out why when they join again.
     pub fn end_groups(&mut self, groups: &[GroupId], cx: &mut LeaderContext) {
         let ended = self.all.iter().filter(|pool| groups.contains(&pool.scope.group));
