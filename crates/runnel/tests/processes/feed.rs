@@ -53,7 +53,12 @@ async fn a_server_that_knows_no_feed_gets_no_conversation_while_there_is_one() {
     let shard = client.locate(("turns", "chat")).unwrap().shard;
     let open = |unpacks| {
         let hello = Hello { unpacks, ..hello() };
-        Session::over(Socket::connect(cluster.address(runnel_proto::NodeId(1))), hello, shard, "turns")
+        Session::over(
+            Socket::greet(cluster.address(runnel_proto::NodeId(1)), hello.clone()),
+            hello,
+            shard,
+            "turns",
+        )
     };
     let join = || call::Kind::Join(wire::Join { member: 1, ..wire::Join::default() });
     let borrow = call::Kind::Attach(wire::Attach { loan: Some(wire::Loan::default()), window: 0 });
