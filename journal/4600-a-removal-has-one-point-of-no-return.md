@@ -17,4 +17,6 @@ Before that point, the remover makes an append to the feed that fails its own co
 
 `Append.removes` gives a removal's appends a delete's room. Only the leader reads it, so no stored byte changes.
 
+**What failed.** The first version reported the turns that were uncommitted when it finished. The feed's model then missed an event once. In a closed channel an operator's skip commits a message and leaves no record, so the `deleted` record now says how far the conversation had been committed.
+
 **Costs.** A removal beside a feed makes one more append. The audit log shows the trial as a delete of `NAME/`. A node of `38686322` refuses the closing. A subject with `admin` on any conversation can add 16 KiB at a time to a full disk, at the pace of deletes. A conversation that was closed before its topic held turns can be deleted by a server's token.

@@ -52,7 +52,7 @@ class MirroredWorld(World):
 
     def note(self, lines: list[str]) -> None:
         for turn in (it for it in map(json.loads, lines) if it["type"] == "turn"):
-            own = {**turn, "title": None, "may_lack_parent": None}
+            own = {**turn, "title": None, "may_lack_parent": None, "place": None, "follows": None}
             assert self.exported.setdefault(turn["id"], own) == own, "a finished turn has changed"
 
     async def mirror(self, lines: list[str]) -> None:
@@ -98,7 +98,7 @@ class MirroredWorld(World):
             return not [it async for it in unread]
 
         await until(is_followed)
-        for name in set(NAMES) - self.ledger.half_removed:
+        for name in NAMES:
             own = [it for it in await shown(self.ops, name) if it["id"].startswith("t")]
             mirrored = [it for it in await shown(self.standby, name) if it["id"].startswith("t")]
             assert own == [it for it in mirrored if it["id"] not in self.ledger.expired or it in own]
@@ -109,9 +109,7 @@ class MirroredWorld(World):
         await until(is_followed)
         for name in NAMES:
             own, mirrored = await shown(self.ops, name), await shown(self.standby, name)
-            assert mirrored and mirrored == (
-                own[-len(mirrored) :] if name in self.ledger.half_removed else own
-            )
+            assert mirrored and mirrored == own
         self.note(self.mirrored)
         assert not self.spared
 
@@ -132,13 +130,7 @@ async def test_a_standby_has_what_users_see(seed: int, node: Node, clean_loop: N
         world.ledger.seen = {id: turn for id, turn in seen.items() if not id.startswith("imported")}
         assert all(turn["status"] == "completed" for id, turn in seen.items() if id.startswith("imported"))
         world.check([turn for turn in left if not turn["id"].startswith("imported")])
-        print(
-            len(world.exported),
-            "turns,",
-            len(seen) - len(world.ledger.seen),
-            "imported,",
-            world.ledger.half_removed,
-        )
+        print(len(world.exported), "turns,", len(seen) - len(world.ledger.seen), "imported")
     finally:
         await world.stop_following()
         await world.disconnect()

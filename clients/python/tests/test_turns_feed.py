@@ -19,7 +19,7 @@ from runnel.turns import Fail, FeedEvent, Turn, Turns
 
 EVENT = rb'"type":"ended"'
 # A deletion's point of no return.
-CLOSING = rb'{"type":"deleted"}'
+CLOSING = rb'"type":"deleted","committed"'
 SHARED_FIELDS = ("id", "parent", "status", "attempt", "usage", "created_at", "started_at", "ended_at")
 
 

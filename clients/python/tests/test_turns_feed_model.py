@@ -106,8 +106,7 @@ class Ledger:
     # Each turn as it was last read.
     seen: dict[str, Any] = field(default_factory=dict)
     events: list[Any] = field(default_factory=list)
-    # A removal that fails has its event all the same, and an expiry has none.
-    half_removed: set[str] = field(default_factory=set)
+    # An expiry has no event.
     expired: set[str] = field(default_factory=set)
 
 
@@ -160,16 +159,12 @@ class World:
         self.ledger.events += events
         await asyncio.sleep(0.01)
 
-    def call(self, work: Callable[[], Awaitable[object]], removes: list[str] | None = None) -> None:
+    def call(self, work: Callable[[], Awaitable[object]]) -> None:
         """Calls overlap, and any may be refused or end as unknown."""
 
         async def attempt() -> None:
-            try:
+            with contextlib.suppress(Busy, NotWaiting, runnel.Error):
                 await work()
-            except (Busy, NotWaiting):
-                pass
-            except runnel.Error:
-                self.ledger.half_removed.update(removes or [])
 
         self.calls.append(asyncio.create_task(attempt()))
 
@@ -251,11 +246,11 @@ class World:
             case "read":
                 self.call(lambda: self.read(name))
             case "trim":
-                self.call(lambda: self.web.trim(name, 0.05), [name])
+                self.call(lambda: self.web.trim(name, 0.05))
             case "delete":
-                self.call(lambda: self.web.delete(name), [name])
+                self.call(lambda: self.web.delete(name))
             case "delete all":
-                self.call(lambda: self.web.delete_all("ada/"), NAMES[:3])
+                self.call(lambda: self.web.delete_all("ada/"))
             case "takeover":
                 await self.end_loop(index := self.random.randrange(3))
                 self.loops[index] = self.begin_loop(index)
@@ -317,7 +312,7 @@ class World:
 
         indexed, readable = {id for id, it in ended.items() if not is_removed(it)}, {it["id"] for it in left}
         assert indexed - readable <= ledger.expired
-        assert {ended[id]["conversation"] for id in readable - indexed} <= ledger.half_removed
+        assert not readable - indexed
         return ended
 
 

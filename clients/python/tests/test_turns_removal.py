@@ -149,6 +149,21 @@ async def test_whoever_comes_later_finishes_a_deletion(
     assert len(store.of_type("deleted")) == 1
 
 
+async def test_a_skip_in_a_closed_conversation_hides_no_turn(
+    client: runnel.Client,
+    topic: str,
+    turns: Turns,
+    store: Store,  # noqa: F811
+    gate: Gate,
+) -> None:
+    await turns.send("c", "?", id="a")
+    await dies_at(gate, EVENT, gate.turns.delete("c"))
+    await client.skip("c", (await client.follow("c", topic=topic)).messages[0], topic=topic)
+    await turns.delete("c")
+    await until(lambda: is_consumed(client, topic))
+    assert [it["id"] for it in store.of_type("ended")] == ["a"]
+
+
 async def test_a_deleter_that_dies_before_its_point_of_no_return_has_done_nothing(
     turns: Turns,
     store: Store,  # noqa: F811

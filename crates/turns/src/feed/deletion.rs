@@ -25,6 +25,7 @@ use crate::json::Object;
 use crate::patience::Patience;
 use crate::server::outputs;
 use crate::topic::{Topic, check_conversation};
+use crate::transcript::Transcript;
 
 /// Others leave a deletion to its deleter for this long, and look this often whether it has ended.
 const GRACE: Duration = Duration::from_secs(1);
@@ -106,13 +107,13 @@ impl Feed {
         };
         self.prove(name).await?;
         if has_unread {
-            unreported(&self.topic, name, info).await?;
+            unreported(&self.topic, name, info, committed_in(info)).await?;
         }
         // A trim needs `admin`, even if it takes no record.
         let trim_through = Some(Position::new(last.life, 0));
         let append = Append {
             mode: Mode::Existing.into(),
-            messages: vec![outgoing(Object::of_type("deleted"))],
+            messages: vec![outgoing(Object::of_type("deleted").with("committed", committed_in(info)))],
             form: Some(Form { closed: true, ..Form::default() }),
             effects: Some(Effects { group: Some(effects::Group::Wake(WAKE_ANY)), trim_through }),
             expected_last,
@@ -129,10 +130,8 @@ impl Feed {
 pub async fn outlast(topic: &Topic, name: &str, is_worker: bool) -> Outcome<bool> {
     let info = topic.io.inspect(topic.channel(name)).await?;
     let Some(last) = info.last.filter(|_| is_closed(&info)) else { return Ok(true) };
-    let end =
-        Conversation::loaded_after(topic, name, &info, Position::new(last.life, last.seq.saturating_sub(1)));
-    let Some(end) = unless(GONE, end.await)? else { return Ok(true) };
-    if !end.transcript.ends_with_deletion() {
+    let Some(end) = unless(GONE, last_record(topic, name, &info).await)? else { return Ok(true) };
+    if !end.ends_with_deletion() {
         return Ok(false);
     }
     let given_up_at = topic.io.now() + GRACE;
@@ -150,6 +149,21 @@ pub async fn outlast(topic: &Topic, name: &str, is_worker: bool) -> Outcome<bool
     Ok(true)
 }
 
+fn committed_in(info: &ChannelInfo) -> u64 {
+    info.groups
+        .iter()
+        .find(|group| group.name == DEFAULT)
+        .and_then(|group| group.committed)
+        .unwrap_or_default()
+        .seq
+}
+
+async fn last_record(topic: &Topic, name: &str, info: &ChannelInfo) -> Outcome<Transcript> {
+    let Position { life, seq } = info.last.unwrap_or_default();
+    let before = if info.first.is_some() { seq.saturating_sub(1) } else { seq };
+    Ok(Conversation::loaded_after(topic, name, info, Position::new(life, before)).await?.transcript)
+}
+
 async fn has_life(topic: &Topic, name: &str, life: u64) -> Outcome<bool> {
     Ok(topic.io.inspect(topic.channel(name)).await?.last.is_some_and(|last| last.life == life))
 }
@@ -157,12 +171,15 @@ async fn has_life(topic: &Topic, name: &str, life: u64) -> Outcome<bool> {
 /// Reports and deletes a life of a conversation that has been closed, unless somebody else has.
 async fn finish(topic: &Topic, feed: Option<&Feed>, name: &str, life: u64) -> Outcome<()> {
     let (io, channel) = (&topic.io, topic.channel(name));
-    let (mut conversation, last) = loop {
+    let (mut conversation, last, committed) = loop {
         let info = io.inspect(channel.clone()).await?;
         let Some(last) = info.last.filter(|last| last.life == life) else { return Ok(()) };
-        let loaded = unless(GONE, unreported(topic, name, &info).await)?;
+        let Some(end) = unless(GONE, last_record(topic, name, &info).await)? else { continue };
+        // In a closed channel, an operator's skip commits a message and leaves no record.
+        let committed = end.committed_before_deletion().unwrap_or(u64::MAX).min(committed_in(&info));
+        let loaded = unless(GONE, unreported(topic, name, &info, committed).await)?;
         if let Some(conversation) = loaded.filter(|it| it.transcript.position == last) {
-            break (conversation, last);
+            break (conversation, last, committed);
         }
     };
     let mut output = None;
@@ -184,7 +201,7 @@ async fn finish(topic: &Topic, feed: Option<&Feed>, name: &str, life: u64) -> Ou
     }
     if let Some(feed) = feed {
         conversation.transcript.stop_all();
-        feed.report(&conversation, conversation.committed(), 0).await?;
+        feed.report(&conversation, committed, 0).await?;
         feed.report_removal("deleted", name, last).await?;
     }
     if let Err(failure) = io.call(Operation::DeleteIfEndsAt(channel, last)).await
@@ -200,14 +217,13 @@ async fn finish(topic: &Topic, feed: Option<&Feed>, name: &str, life: u64) -> Ou
 
 /// A turn is reported before it is committed, so the uncommitted records say whether any is owed. Only then does it read
 /// further back, as far as that is possible.
-async fn unreported(topic: &Topic, name: &str, info: &ChannelInfo) -> Outcome<Conversation> {
+async fn unreported(topic: &Topic, name: &str, info: &ChannelInfo, committed: u64) -> Outcome<Conversation> {
     let last = info.last.unwrap_or_default();
     let first = info.first.unwrap_or(last.next()).seq;
     let from = |seq: u64| {
         Conversation::loaded_after(topic, name, info, Position::new(last.life, seq.max(first) - 1))
     };
-    let group = info.groups.iter().find(|group| group.name == DEFAULT);
-    let unread = group.and_then(|group| group.committed).unwrap_or_default().seq + 1;
+    let unread = committed + 1;
     let part = from(unread).await?;
     let has_only_the_mark = unread == last.seq && part.transcript.ends_with_deletion();
     if unread > last.seq || has_only_the_mark {

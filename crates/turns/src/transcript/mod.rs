@@ -59,8 +59,8 @@ pub struct Transcript {
     pub full_seq: u64,
     /// The time of the last record.
     time: u64,
-    /// The `seq` of the latest `deleted` record.
-    deleted_seq: u64,
+    /// The `seq` of the latest `deleted` record, and how far the conversation had been committed before it.
+    deletion: Option<(u64, Option<u64>)>,
     /// Whether it was read without the right to see a step's result.
     pub lacks_results: bool,
     /// The records up to this one have not been read.
@@ -199,7 +199,12 @@ impl Transcript {
 
     /// Whether the last record is a deletion's. Anybody can store one, so it counts only if the channel is closed too.
     pub fn ends_with_deletion(&self) -> bool {
-        self.deleted_seq != 0 && self.deleted_seq == self.position.seq
+        self.deletion.is_some_and(|(seq, _)| seq == self.position.seq)
+    }
+
+    /// What the last record says, if that is a deletion's.
+    pub fn committed_before_deletion(&self) -> Option<u64> {
+        self.deletion.filter(|_| self.ends_with_deletion())?.1
     }
 
     /// Ends every unfinished turn at the last record's time, as a deletion does.
@@ -334,7 +339,7 @@ impl Transcript {
             }
             "duplicate" => self.drop_duplicate(current?, record.get("previous"))?,
             "shared" => self.turn_mut(current?).note_company(record.get("failures")?, true),
-            "deleted" => self.deleted_seq = self.position.seq,
+            "deleted" => self.deletion = Some((self.position.seq, record.get("committed"))),
             "copied" => self.summary.place = record.get("place").or(self.summary.place),
             "full" => self.full_seq = self.position.seq,
             "title" => self.summary.title_seq = self.position.seq,
