@@ -59,8 +59,8 @@ pub struct Transcript {
     pub full_seq: u64,
     /// The time of the last record.
     time: u64,
-    /// The `seq` of the latest `deleted` record.
-    deleted_seq: u64,
+    /// The `seq` of the latest `deleted` record, and how far the conversation had been committed before it.
+    deletion: Option<(u64, Option<u64>)>,
     /// Whether it was read without the right to see a step's result.
     pub lacks_results: bool,
     /// The records up to this one have not been read.
@@ -199,7 +199,12 @@ impl Transcript {
 
     /// Whether the last record is a deletion's. Anybody can store one, so it counts only if the channel is closed too.
     pub fn ends_with_deletion(&self) -> bool {
-        self.deleted_seq != 0 && self.deleted_seq == self.position.seq
+        self.deletion.is_some_and(|(seq, _)| seq == self.position.seq)
+    }
+
+    /// What the last record says, if that is a deletion's.
+    pub fn committed_before_deletion(&self) -> Option<u64> {
+        self.deletion.filter(|_| self.ends_with_deletion())?.1
     }
 
     /// Ends every unfinished turn at the last record's time, as a deletion does.
@@ -320,6 +325,11 @@ impl Transcript {
                 turn.note_step(record.get("name")?, true);
                 turn.take_usage(record);
             }
+            "usage" if record.get("epoch") == Some(self.summary.epoch) => {
+                let turn = Some(self.turn_mut(current?)).filter(|turn| turn.status == Status::Running)?;
+                turn.take_usage(record);
+                turn.is_abandoned = true;
+            }
             "reply" => changed.push(self.reply(current?, record, time)?),
             "replied" if self.output == Some(IMPORT_EPOCH) => {
                 let value: Json = record.get("value")?;
@@ -329,7 +339,7 @@ impl Transcript {
             }
             "duplicate" => self.drop_duplicate(current?, record.get("previous"))?,
             "shared" => self.turn_mut(current?).note_company(record.get("failures")?, true),
-            "deleted" => self.deleted_seq = self.position.seq,
+            "deleted" => self.deletion = Some((self.position.seq, record.get("committed"))),
             "copied" => self.summary.place = record.get("place").or(self.summary.place),
             "full" => self.full_seq = self.position.seq,
             "title" => self.summary.title_seq = self.position.seq,
@@ -438,6 +448,10 @@ impl Transcript {
         self.output = Some(self.summary.epoch);
         let is_of_import = self.summary.epoch == IMPORT_EPOCH;
         let turn = self.record_answer(seq, record);
+        if turn.status == Status::Running && turn.cut_off.as_ref().is_none_or(|it| !it.outdoes(&turn.answer))
+        {
+            turn.cut_off = Some(turn.answer.clone());
+        }
         (turn.status, turn.resumed, turn.until) = (Status::Running, None, None);
         // Otherwise a sender could have a turn answered that then vanishes, and is never billed.
         turn.is_importing &= is_of_import;
@@ -450,7 +464,7 @@ impl Transcript {
         if let Some(parent) = record.get("parent") {
             turn.parent = parent;
         }
-        (turn.attempt, turn.interrupts) = (turn.attempt + 1, false);
+        (turn.attempt, turn.interrupts, turn.is_abandoned) = (turn.attempt + 1, false, false);
         if let Some(failures) = record.get("failures") {
             turn.note_company(failures, record.is_true("shared"));
         }
@@ -469,6 +483,7 @@ impl Transcript {
         let turn = self.record_answer(seq, record);
         (turn.status, turn.resumed, turn.error) = (status, record.get("resumed"), record.get("error"));
         (turn.until, turn.wait) = (record.get("until"), record.get("wait"));
+        turn.cut_off = None;
         turn.is_time_of_day = record.is_true("time_of_day");
         (turn.since, turn.paused_at) = (record.get("since").unwrap_or(Since::at(time)), time);
         match turn.halt {
@@ -535,7 +550,7 @@ impl Transcript {
     fn finish(&mut self, seq: u64, status: Status, time: u64) {
         let turn = self.turn_mut(seq);
         (turn.status, turn.ended_at) = (status, Some(time));
-        (turn.halt, turn.until, turn.wait) = Default::default();
+        (turn.halt, turn.until, turn.wait, turn.cut_off) = Default::default();
         let bytes = turn.keep_only_results() + turn.keep_begun_if_cut_short() + turn.answer.bytes();
         let turn = &self.turns[&seq];
         self.summary.size = self.summary.size.saturating_add(bytes as u64);
