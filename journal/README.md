@@ -246,6 +246,10 @@ When you add an entry, add one line for it to the list where it belongs.
 - [1920](1920-writers.md) A writer streams an answer with one outcome, and every library merges commits. The goals for a token's CPU time were missed.
 - [3541](3541-stored-positions-as-conditions.md) Appends and skips check a position's generation as reads do, and positions bring their own.
 - [3590](3590-commits-of-stored-positions.md) A commit beyond what its hold has given names a generation, and the leader checks it.
+- [4640](4640-one-program-run-twice.md) A suite runs each program with its framework alone and through turns, with a kill and a stop at each step.
+- [4641](4641-a-replay-of-an-openai-agent-calls-nothing.md) An OpenAI agent's verdicts, context and inner runs are stored, so a replay changes no outcome.
+- [4642](4642-pydantic-ai-behind-ag-ui.md) A capability makes Pydantic AI's responses and tools steps, behind its AG-UI adapter.
+- [4643](4643-answers-wait-for-their-judges.md) A text that a guardrail may reject is held back, and a graph's changes in place are stored.
 
 ## Streams and HTTP
 

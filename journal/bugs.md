@@ -887,3 +887,20 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [4510](4510-a-backup-revived-expired-channels.md) A quiet shard's backup revived channels that had expired.
 - [4511](4511-an-upload-in-a-failover-lost-its-holds.md) An upload during a failover lost its client's holds.
 - [4512](4512-a-backlog-kept-a-shard-from-opening.md) A backlog kept a client from opening a shard.
+- [4644](4644-a-result-slipped-past-its-guardrail.md) A tool's typed result slipped past its guardrail, and its hidden fields reached the model.
+- [4645](4645-a-call-got-a-new-key-after-a-kill.md) A call got a new id, and so a new key, after a kill.
+- [4646](4646-a-rejected-answer-was-kept.md) An answer that a guardrail or a validator had rejected was kept.
+- [4647](4647-an-approval-rewrote-earlier-tools.md) An approval rewrote what earlier tools had done.
+- [4648](4648-a-stop-hid-a-payment.md) A stop hid a payment from the next turn's model.
+- [4649](4649-bills-were-short.md) Inner and unfinished runs were not billed.
+- [4650](4650-an-approval-dropped-a-tool-s-content.md) An approval dropped a Pydantic AI tool's content, and histories lacked reasoning.
+- [4651](4651-outputs-that-were-no-text-were-lost.md) A tool's final output and a generated image never reached readers.
+- [4652](4652-a-yes-failed-an-approval.md) The reply `true` failed approvals of Pydantic AI and of LangChain's mode `per_call`.
+- [4653](4653-rate-limits-failed-or-never-ended.md) Some 429s failed their turns, and others postponed them for ever.
+- [4654](4654-a-node-s-name-erased-its-key.md) A LangGraph key that had a node's name was lost at every turn.
+- [4655](4655-a-graph-s-guardrails-were-ignored.md) Readers got what a graph's guardrail had rewritten or refused.
+- [4656](4656-a-graph-s-thread-was-its-turn.md) A graph's `thread_id` was its turn's id.
+- [4657](4657-a-subgraph-repeated-its-last-answer.md) After a takeover, a subgraph with a memory repeated the last turn's answer.
+- [4658](4658-a-graph-s-state-came-back-changed.md) A graph's next turn began with changed messages and values.
+- [4659](4659-a-rejected-request-had-approved-its-tool.md) An AG-UI request that got 409 had approved its tool.
+- [4660](4660-a-salvage-cut-a-session-off.md) After a salvage, the Claude store cut a running session off from its start.

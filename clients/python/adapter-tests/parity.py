@@ -61,6 +61,8 @@ class Program:
     # The application's state, once the handler has answered the question.
     state: Callable[[], Any] = lambda: None
     reply: bool = True
+    # Readers who watch get a public model's tokens before any guardrail has seen them.
+    streams_unjudged: bool = False
     # The framework's own history keeps an answer that it has rejected or rewritten, and a turn's must not.
     has_own_history: bool = True
 
@@ -158,7 +160,7 @@ def _without_ids(messages: list[Json]) -> list[Json]:
     text = json.dumps([{name: it for name, it in message.items() if it} for message in messages])
     ids = [call["id"] for message in messages for call in message.get("tool_calls") or []]
     for number, id in enumerate(ids):
-        text = text.replace(json.dumps(id), f'"{number}"')
+        text = text.replace(id, str(number))
     result: list[Json] = json.loads(text)
     for call in (it for message in result for it in message.get("tool_calls", [])):
         call["function"]["arguments"] = json.loads(call["function"]["arguments"])
@@ -207,7 +209,8 @@ class _Conversation:
                         await ending
                 self.world.goes_on.set()
             async with answering(self._turns, self._answer):
-                self.first, self.state = await ending, self.program.state()
+                self.first = await ending
+                self.state = self.program.state()
                 self.tokens, self.prompts = self.world.tokens, list(self.world.prompts)
                 await self._turns.send("c", FOLLOW_UP)
                 self.second = await self._end()
@@ -249,7 +252,7 @@ async def compare(make: Callable[[World], Program], new_turns: Callable[[], Awai
 
 def _check_any(run: _Conversation) -> None:
     assert (run.second["status"], run.second["text"]) == ("completed", LAST_ANSWER)
-    assert SECRET not in json.dumps([run.first, run.seen])
+    assert SECRET not in json.dumps([run.first, [] if run.program.streams_unjudged else run.seen])
     assert SECRET not in json.dumps(run.world.prompts[len(run.prompts) :])
     keys: dict[str, set[str]] = {}
     for name, key in run.world.effects:
@@ -276,9 +279,12 @@ def _check_equal(run: _Conversation, alone: World, answer: Answer, cut: str | No
 def _running_at_cut(world: World) -> set[str]:
     """The calls of one response run side by side."""
     assert world.cut_at is not None
-    responses = [it for each in world.script.values() for it in each]
-    together = ({it.name for it in response if isinstance(it, Call)} for response in responses)
+    together = (_calls_in(it) for each in world.script.values() for it in each)
     return {name for names in together if world.points[world.cut_at] in names for name in names}
+
+
+def _calls_in(response: list[str | Call | Reasoning]) -> set[str]:
+    return {it.name for it in response if isinstance(it, Call)}
 
 
 def _last_output(turn: TurnState) -> str:
@@ -297,8 +303,15 @@ def _check_stopped(run: _Conversation, alone: World) -> None:
     calls = {it["id"]: it["function"]["name"] for message in prompt for it in message.get("tool_calls", [])}
     results = {it["tool_call_id"]: it["content"] for it in prompt if it["role"] == "tool"}
     assert calls.keys() == results.keys()
+    # A thinking model refuses a call of its own that comes back without its reasoning.
+    for message in (it for it in prompt if "tool_calls" in it):
+        name = message["tool_calls"][0]["function"]["name"]
+        response = next(it for each in run.world.script.values() for it in each if name in _calls_in(it))
+        assert message.get("reasoning_content") == next(
+            (it.text for it in response if isinstance(it, Reasoning)), None
+        )
     shown = {it["name"] for it in run.first["parts"] if it["type"] == "tool_call"}
-    own = {it.name for response in run.world.script["main"] for it in response if isinstance(it, Call)}
+    own = {name for response in run.world.script["main"] for name in _calls_in(response)}
     for name in own.intersection(names):
         assert name in shown, f"readers are not shown the call of {name}"
         told = [results[id] for id, it in calls.items() if it == name]

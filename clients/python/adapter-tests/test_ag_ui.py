@@ -833,3 +833,19 @@ async def test_a_repeated_resume_gets_the_state_of_the_next_wait(turns: Turns, p
         await latest(turns, status="waiting", attempt=2)
         page.start(resume=[{"interruptId": interrupt["id"], "status": "resolved", "payload": True}])
         assert (await page.gets("result"))["state"] == {"pay": 9000}
+
+
+async def test_a_request_whose_reply_is_stored_gets_no_http_error(turns: Turns) -> None:
+    async def answer(turn: Turn) -> AsyncIterator[str]:
+        yield str(await turn.wait("approval"))
+
+    await turns.send("c", "?", id="a")
+    async with answering(turns, answer):
+        await latest(turns, status="waiting")
+    resume = [core.ResumeEntry(interrupt_id="a/approval", status="resolved", payload=True)]
+    messages = [core.UserMessage(id=id, content="?") for id in "ab"]
+    input = core.RunAgentInput(thread_id="c", run_id="r", messages=messages, resume=resume)
+    response = await ag_ui.respond(turns, "c", input, when_busy="reject")
+    events = [json.loads(str(it).removeprefix("data: ")) async for it in response.body_iterator]
+    assert (events[-1]["type"], events[-1]["code"]) == ("RUN_ERROR", "partly_refused")
+    assert [(it["id"], it["replies"]) for it in await turns.read("c")] == [("a", {"approval": True})]

@@ -480,7 +480,8 @@ async def test_a_tool_s_own_429_fails_the_turn_once_the_other_tool_is_stored(tur
     async with answering(turns, handler_of(chain(MessagesState, shop.graph))):
         assert (await ask(turns, "do mail pay", "failed"))["attempt"] == 1
         await ask(turns, "well?")
-    assert (shop.runs, shop.model.prompts[-1]) == (["mail"], ["do mail pay", "Wait", "paid", "well?"])
+    cut = "The call was cut short, and may have had its effect."
+    assert (shop.runs, shop.model.prompts[-1]) == (["mail"], ["do mail pay", "Wait", "paid", cut, "well?"])
 
 
 async def test_a_turn_s_id_replaces_no_message(turns: Turns) -> None:

@@ -17,6 +17,7 @@ from agents import (
     ImageGenerationTool,
     LocalShellTool,
     OpenAIChatCompletionsModel,
+    OutputGuardrail,
     RunConfig,
     RunContextWrapper,
     RunHooks,
@@ -31,6 +32,7 @@ from agents import (
 from conftest import PATIENCE, Spawn, answering, latest, until
 from model_server import HANG, StandIn, call
 from openai import AsyncOpenAI
+from openai.types.responses import ResponseIncompleteEvent
 
 import runnel
 from runnel.adapters.openai_agents import run as run_named
@@ -604,3 +606,24 @@ async def test_a_tool_that_has_tripped_its_guardrail_stays_in_the_history(
         for status in ("failed", "completed"):
             await latest(turns, id=await turns.send("c", "?"), status=status)
     assert "may have had its effect" in model.requests[1]["input"][2]["output"]
+
+
+async def test_a_blocked_answer_s_hosted_call_is_shown(turns: Turns, model: StandIn) -> None:
+    block: Any = OutputGuardrail(lambda *_: GuardrailFunctionOutput(None, True))
+    sent = {"type": "mcp_call", "id": "mcp", "name": "send_mail", "arguments": "{}", "server_label": "mail"}
+    model.script = [[sent, "It is 4111."]]
+    async with answering(turns, partial(run, Agent("helper", output_guardrails=[block]))):
+        await turns.send("c", "?")
+        turn = await latest(turns, status="failed", text="")
+    assert [it.get("name", it["type"]) for it in turn["parts"]] == ["send_mail", "tool_result"]
+
+
+async def test_a_response_that_ends_at_its_limit_is_billed(turns: Turns) -> None:
+    class Cut(OpenAIChatCompletionsModel):
+        async def stream_response(self, *_: Any, **__: Any) -> AsyncIterator[Any]:
+            response = {"usage": {"input_tokens": 7, "output_tokens": 9}, "output": []}
+            yield ResponseIncompleteEvent.construct(type="response.incomplete", response=response)
+
+    async with answering(turns, partial(run, Agent("helper", model=Cut("m", AsyncOpenAI(api_key="none"))))):
+        await turns.send("c", "?")
+        await latest(turns, status="failed", usage={"input_tokens": 7, "output_tokens": 9})

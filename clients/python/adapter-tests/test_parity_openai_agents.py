@@ -261,6 +261,29 @@ def a_streamed_run_inside_a_tool(world: World) -> Program:
 
 
 @PROGRAMS.append
+def a_hook_that_asks_a_model(world: World) -> Program:
+    class Hooks(agents.AgentHooks[Any]):
+        async def on_end(self, context: Any, agent: Any, output: Any) -> None:
+            await Runner.run(Agent("titler", instructions="titler", model=model_of(world)), output)
+
+    return program(main(world, hooks=Hooks()), {"main": [["Hello."]], "titler": [["A greeting."]]})
+
+
+@PROGRAMS.append
+def an_inner_run_that_its_tool_approves(world: World) -> Program:
+    @function_tool
+    async def ask() -> str:
+        tools = [tool(world, "credit", needs_approval=True)]
+        billing: Agent[Any] = Agent("billing", instructions="billing", model=model_of(world), tools=tools)
+        state = (result := await Runner.run(billing, "Credit it.")).to_state()
+        state.approve(result.interruptions[0])
+        return str((await Runner.run(billing, state)).final_output)
+
+    script: Script = {"main": [[Call("ask")], ["It is done."]], "billing": [[Call("credit")], ["Credited."]]}
+    return program(main(world, tools=[ask]), script)
+
+
+@PROGRAMS.append
 def a_handoff_to_a_subclass(world: World) -> Program:
     class Shop(Agent[Any]):
         def __init__(self) -> None:

@@ -86,7 +86,7 @@ def program(
             lambda input: AGUIAdapter(chosen, input).run_stream(deps=given[-1]), turn, name="main"
         )
 
-    return Program(script, alone, handler, lambda: given[-1], reply, has_own_history)
+    return Program(script, alone, handler, lambda: given[-1], reply, has_own_history=has_own_history)
 
 
 def tool(world: World, name: str, result: Callable[[Any], Any] = lambda _: "Done.", **options: Any) -> Any:

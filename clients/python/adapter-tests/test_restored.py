@@ -7,10 +7,15 @@ import os
 import subprocess
 from collections.abc import AsyncIterator
 from pathlib import Path
+from typing import Any
 
+import pytest
+from claude_writer import KEY
 from conftest import answering, latest
 from stored_node import ADDRESS, node
 
+import runnel
+from runnel.adapters.claude import RunnelSessionStore
 from runnel.turns import Turn, Turns
 
 
@@ -39,3 +44,26 @@ async def test_a_restored_conversation_is_answered_and_trimmed(tmp_path: Path) -
         assert await turns.trim("ada/chat", 0) == 4
         await turns.delete("ada/chat")
         assert await turns.list("ada/") == []
+
+
+async def test_a_running_session_does_not_go_on_from_a_batch_that_a_restore_has_taken_back(
+    tmp_path: Path,
+) -> None:
+    def message(id: str, parent: str | None) -> Any:
+        return {"type": "user", "uuid": id, "parentUuid": parent}
+
+    program, archive, restored = os.environ["RUNNEL"], str(tmp_path / "archive"), tmp_path / "restored"
+    async with node(tmp_path / "original") as client:
+        store = RunnelSessionStore(client)
+        await store.append(KEY, [message("1", None)])
+        subprocess.run([program, "backup", "--to", archive, "--servers", ADDRESS], check=True)
+        await store.append(KEY, [message("2", "1")])
+    place = ["--address", ADDRESS, "--data", str(restored)]
+    subprocess.run([program, "restore", "--as-copy", "--from", archive, *place], check=True)
+    async with node(restored) as client:
+        # A store outlasts a salvage, which takes batches back in the same way.
+        store._client = client
+        with pytest.raises(runnel.Refused, match="an earlier batch"):
+            await store.append(KEY, [message("3", "2")])
+        await store.append(KEY, [message("4", "1")])
+        assert await store.load(KEY) == [message("1", None), message("4", "1")]

@@ -200,8 +200,14 @@ class _Thread:
         """Pydantic AI need not be installed, and takes a second to import."""
         if "pydantic_ai" not in sys.modules:
             return None
-        from ._pydantic_ai import PydanticRun
-
+        try:
+            from ._pydantic_ai import PydanticRun
+        except ImportError as error:
+            if "pydantic_ai.ui.ag_ui" in sys.modules:
+                raise ImportError(
+                    "turns need Pydantic AI 2.86, or a later one that fits the adapter"
+                ) from error
+            return None
         return PydanticRun(self._turn, step, self._steps, self._earlier_parts() + self._parts)
 
     def _earlier_parts(self) -> list[Part]:

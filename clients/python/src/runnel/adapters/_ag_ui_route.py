@@ -96,29 +96,45 @@ async def _store(
     when_busy: WhenBusy,
     run: _Run,
 ) -> None:
-    with _http_errors():
-        if input.resume:
-            run.resume(
-                run.find(await turns.read(conversation, last=1)) or run.find(await turns.read(conversation))
-            )
-        for entry in input.resume or []:
-            id, _, name = entry.interrupt_id.partition("/")
-            if entry.status == "cancelled":
-                await turns._cancel(conversation, unquote(id), name)
+    """An HTTP error says that nothing is stored, so one that follows a stored reply is the run's instead."""
+    has_replied = False
+    try:
+        with _http_errors():
+            if input.resume:
+                latest = run.find(await turns.read(conversation, last=1))
+                run.resume(latest or run.find(await turns.read(conversation)))
             else:
-                await turns.reply(
-                    conversation, unquote(id), {} if entry.payload is None else entry.payload, name=name
-                )
-        if not input.resume:
-            run.note_latest(await turns.read(conversation, last=1))
-        send = partial(turns.send, conversation, message["content"], id=message["id"], when_busy=when_busy)
-        state = json.dumps(run.state)
-        try:
-            await send(headers={STATE_HEADER: state} if len(state) <= MAX_STATE_BYTES else None)
-        except Refused as error:
-            if error.code != Code.MESSAGE_TOO_LARGE:
-                raise
-            await send()
+                run.note_latest(await turns.read(conversation, last=1))
+            for entry in input.resume or []:
+                await _reply(turns, conversation, entry)
+                has_replied = True
+            await _send(turns, conversation, message, when_busy, json.dumps(run.state))
+    except HTTPException as error:
+        if not (has_replied and error.status_code < 500):
+            raise
+        run.refusal = f"a reply has been stored, but the rest of the request is refused: {error.detail}"
+
+
+async def _reply(turns: Turns, conversation: str, entry: core.ResumeEntry) -> None:
+    id, _, name = entry.interrupt_id.partition("/")
+    if entry.status == "cancelled":
+        await turns._cancel(conversation, unquote(id), name)
+    else:
+        await turns.reply(
+            conversation, unquote(id), {} if entry.payload is None else entry.payload, name=name
+        )
+
+
+async def _send(
+    turns: Turns, conversation: str, message: dict[str, Any], when_busy: WhenBusy, state: str
+) -> None:
+    send = partial(turns.send, conversation, message["content"], id=message["id"], when_busy=when_busy)
+    try:
+        await send(headers={STATE_HEADER: state} if len(state) <= MAX_STATE_BYTES else None)
+    except Refused as error:
+        if error.code != Code.MESSAGE_TOO_LARGE:
+            raise
+        await send()
 
 
 async def _sender_s_state(turns: Turns, conversation: str, turn: TurnState) -> bytes | None:
@@ -156,6 +172,9 @@ def _encode(event: core.BaseEvent) -> str:
 async def _stream(turns: Turns, conversation: str, run: _Run, checks: list[_Check]) -> AsyncIterator[str]:
     checked_at = time.monotonic()
     yield _encode(core.RunStartedEvent(**run.ids))
+    if run.refusal:
+        yield _encode(core.RunErrorEvent(message=run.refusal, code="partly_refused"))
+        return
     try:
         async with contextlib.aclosing(turns.watch(conversation, last=1)) as events:
             async for event in events:
@@ -216,6 +235,7 @@ class _Run:
     def __init__(self, input: core.RunAgentInput, asked: int) -> None:
         self.ids: dict[str, Any] = {"thread_id": input.thread_id, "run_id": input.run_id}
         self.has_ended = False
+        self.refusal: str | None = None
         self._id = input.messages[asked].id
         self._before, answer = input.messages[: asked + 1], input.messages[asked + 1 :]
         # Whether the client has some of an answer that this run has not sent.

@@ -2,6 +2,7 @@
 
 The answer is the assistant's and the tools' messages that the graph's nodes have written to `messages`. A
 subgraph that is itself a node shares that key. Nothing else is shown, but for what a public model streams.
+`_langgraph_written` says which of those count, and when.
 """
 
 from __future__ import annotations
@@ -17,18 +18,18 @@ from langchain_core.callbacks import BaseCallbackHandler
 from langchain_core.messages import AIMessage, BaseMessage, HumanMessage, ToolMessage, convert_to_messages
 from langgraph.constants import TAG_NOSTREAM
 from langgraph.pregel import Pregel
-from langgraph.types import Overwrite
 
 from ..turns import Part, Turn
-from . import _parts
+from . import _content, _parts
 from ._json import as_json
 from ._langgraph_threads import MESSAGES
+from ._langgraph_values import Codec, Packer
+from ._langgraph_written import HOOKS, Entry, Task, Written, items_in
 from ._messages import Messages
+from ._step_log import pieces_of
 
 # The tag of a model that `public` has made.
 PUBLIC = "runnel:public"
-# LangChain names a middleware's nodes so. Their models write summaries and verdicts.
-_HOOKS = (".before_agent", ".before_model", ".after_model", ".after_agent")
 
 
 @dataclass(frozen=True)
@@ -55,8 +56,11 @@ class Answer(BaseCallbackHandler):
         self.model_errors: list[BaseException] = []
         self._scopes: dict[UUID | None, _Scope] = {}
         self._task_scopes: dict[str, _Scope] = {}
-        # The tasks around each task that has finished, and the messages that it has written.
-        self._written: dict[str, tuple[list[str], list[BaseMessage]]] = {}
+        self._written = Written(earlier_ids)
+        # The ids of the tasks in which a model has run whose tokens readers do not get.
+        self._private_tasks: set[str] = set()
+        # Whether an earlier attempt has found the graph's end, so that nothing need be shown before that.
+        self.awaits_end = False
         # The text and the reasoning of the models' calls that are still streaming.
         self._streams: dict[UUID, dict[str, str]] = {}
         self._shown: Counter[Hashable] = Counter()
@@ -64,21 +68,30 @@ class Answer(BaseCallbackHandler):
     @property
     def is_right(self) -> bool:
         """Whether readers have been shown nothing but the answer."""
-        return self._shown <= Counter(map(_gist, self._due()))
+        return self._shown <= Counter(_gist(part) for it in self._written.answer() for part in _parts_of(it))
+
+    @property
+    def has_shown_unjudged(self) -> bool:
+        """Whether a public model has streamed what its hooks have not passed."""
+        unjudged = (it for it in self._written.answer() if it.awaits_hooks)
+        return any(self._shown[_gist(part)] for it in unjudged for part in _parts_of(it) if "text" in part)
 
     def shares_messages(self, namespace: str) -> bool:
         """A graph that a node's code calls does not: that code decides what to pass on."""
+        return self._graph_at(namespace) is not None
+
+    def _graph_at(self, namespace: str) -> Any:
         graph = self._graph
         for place in filter(None, namespace.split("|")):
             graph = getattr(graph.nodes.get(place.partition(":")[0]), "bound", None)
             if not (isinstance(graph, Pregel) and MESSAGES in graph.output_channels):
-                return False
-        return True
+                return None
+        return graph
 
     def check_ids(self, values: list[Any], is_shown: bool) -> None:
         """Refuses what could be either an edit or an answer. What precedes a user's message is no answer."""
         # Another graph's `messages` may hold anything.
-        for message in reversed(convert_to_messages(_items(values)) if is_shown else _items(values)):
+        for message in reversed(convert_to_messages(items_in(values)) if is_shown else items_in(values)):
             if isinstance(message, HumanMessage):
                 return
             if isinstance(message, AIMessage) and message.id in self._earlier_ids:
@@ -92,36 +105,57 @@ class Answer(BaseCallbackHandler):
         scope = self._task_scopes.get(task, _Scope())
         return None if scope.is_hidden and scope.tasks else list(scope.tasks)
 
-    def take_writes(self, task: str, within: list[str], values: list[Any]) -> None:
-        messages = convert_to_messages(_items(values))
-        self._written[task] = within, [it for it in messages if it.id not in self._earlier_ids]
+    def has_private_model(self, task: str) -> bool:
+        return task in self._private_tasks
 
-    def catch_up(self) -> None:
-        """Shows what has been written, and has not been streamed."""
+    def take_writes(self, entry: dict[str, Any], values: list[Any]) -> None:
+        """`entry` is the saver's."""
+        nodes = getattr(self._graph_at(namespace := entry["namespace"]), "nodes", ())
+        task = Task(entry["task"], namespace, entry["within"], entry.get("is_private", False), nodes)
+        self._written.take(task, values)
+
+    def take_edit(self, old: BaseMessage, new: BaseMessage) -> None:
+        self._written.edit(old, new)
+
+    def pass_hooks(self, namespace: str) -> bool:
+        return self._written.pass_hooks(namespace)
+
+    def release(self) -> None:
+        self._written.release()
+
+    def show_question(self) -> None:
+        """The graph waits. A person who is asked about calls is shown those, though their hooks go on."""
+        self.release()
+        self.catch_up(shows_calls=True)
+
+    def settle(self, final: Any) -> bool:
+        """Takes the graph's last `messages`. Shows the rest, unless the answer would then be wrong."""
+        self._written.settle(convert_to_messages(final))
+        self.awaits_end = False
+        # What has been held back can't be put before what has been shown.
+        is_shown = [it for part, it in self._with_shown() if part["type"] in ("text", "tool_call")]
+        if not self.is_right or is_shown != sorted(is_shown, reverse=True):
+            return False
+        self.catch_up()
+        return True
+
+    def catch_up(self, shows_calls: bool = False) -> None:
+        """Shows what has been written, has not been streamed, and need not wait."""
         due: Counter[Hashable] = Counter()
-        for part in self._due():
-            due[gist := _gist(part)] += 1
-            if due[gist] > self._shown[gist]:
-                self._shown[gist] += 1
-                self._put(self._messages.add(part, message := object()))
-                self._put(self._messages.end(message))
+        for entry in self._written.answer() if not self.awaits_end else []:
+            for part in _parts_of(entry):
+                due[gist := _gist(part)] += 1
+                waits = (entry.awaits_hooks or entry.is_held) and not (shows_calls and "arguments" in part)
+                if due[gist] > self._shown[gist] and not waits:
+                    self._shown[gist] += 1
+                    self._put(self._messages.add(part, message := object()))
+                    self._put(self._messages.end(message))
 
-    def _due(self) -> Iterator[Part]:
-        latest: dict[object, BaseMessage] = {}
-        for within, messages in self._written.values():
-            # A node that has finished has passed on those of its subgraph's messages that count.
-            if self._written.keys().isdisjoint(within):
-                latest |= {it.id or object(): it for it in messages}
-        for message in latest.values():
-            if isinstance(message, AIMessage):
-                yield from ({"type": kind, "text": text} for kind, text in _texts_of(message).items() if text)
-                for call in message.tool_calls:
-                    yield _parts.tool_call(
-                        call["id"] or "", call["name"], _parts.as_text(as_json(call["args"]))
-                    )
-            elif isinstance(message, ToolMessage):
-                result = message.content if isinstance(message.content, str) else message.content_blocks
-                yield _parts.tool_result(message.tool_call_id, as_json(result))
+    def _with_shown(self) -> Iterator[tuple[Part, bool]]:
+        due: Counter[Hashable] = Counter()
+        for part in (part for it in self._written.answer() for part in _parts_of(it)):
+            due[gist := _gist(part)] += 1
+            yield part, due[gist] <= self._shown[gist]
 
     def _put(self, parts: Iterator[Part]) -> None:
         for part in parts:
@@ -134,7 +168,7 @@ class Answer(BaseCallbackHandler):
             self._task_scopes[task], tasks = outer, (*tasks, task)
         # LangChain's own middleware gives its models' calls an `lc_source`.
         is_hidden = is_tool or TAG_NOSTREAM in (more.get("tags") or ()) or "lc_source" in metadata
-        is_hidden |= metadata.get("langgraph_node", "").endswith(_HOOKS)
+        is_hidden |= metadata.get("langgraph_node", "").endswith(HOOKS)
         is_hidden |= outer.is_hidden
         is_public = PUBLIC in (more.get("tags") or ()) and not is_hidden
         self._scopes[run_id] = _Scope(tasks, is_hidden, is_tool or outer.is_in_tool, is_public)
@@ -144,6 +178,8 @@ class Answer(BaseCallbackHandler):
 
     def on_chat_model_start(self, *_: Any, **call: Any) -> None:
         self._enter(False, **call)
+        if not (scope := self._scopes[call["run_id"]]).is_public:
+            self._private_tasks.update(scope.tasks)
 
     def on_tool_start(self, *_: Any, **call: Any) -> None:
         """What a model says inside a tool is that tool's result."""
@@ -187,9 +223,29 @@ class Answer(BaseCallbackHandler):
             self._end_stream(call)
 
 
-def _items(values: list[Any]) -> list[Any]:
-    values = [it.value if isinstance(it, Overwrite) else it for it in values]
-    return [it for value in values for it in (value if isinstance(value, list) else [value])]
+def _parts_of(entry: Entry) -> list[Part]:
+    if entry.parts is None or entry.parts[0] is not entry.message:
+        entry.parts = entry.message, [*_parts_in(entry.message)]
+    return entry.parts[1]
+
+
+def _parts_in(message: BaseMessage) -> Iterator[Part]:
+    if isinstance(message, ToolMessage):
+        result = message.content if isinstance(message.content, str) else message.content_blocks
+        yield _parts.tool_result(message.tool_call_id, as_json(result))
+    if not isinstance(message, AIMessage):
+        return
+    yield from ({"type": kind, "text": text} for kind, text in _texts_of(message).items() if text)
+    blocks = [] if isinstance(message.content, str) else as_json(message.content_blocks)
+    if media := [it for it in blocks if _content.has_media([it])]:
+        yield _parts.media(_content.for_ag_ui(media))
+    for call in message.tool_calls:
+        yield _parts.tool_call(call["id"] or "", call["name"], _parts.as_text(as_json(call["args"])))
+    # A turn that is cut short has only its parts, and some models refuse calls without their reasoning.
+    more = {name for name, it in message.additional_kwargs.items() if it} - {"tool_calls", "function_call"}
+    if message.tool_calls and (more or any(it["type"] not in ("text", "tool_call") for it in blocks)):
+        for piece in pieces_of(Packer().pack(Codec().encode(message))):
+            yield {"type": _parts.OWN_MESSAGE, "of": "langgraph", "result": piece}
 
 
 def _texts_of(message: BaseMessage) -> dict[str, str]:

@@ -9,6 +9,7 @@ State is held by namespace: the graph's is empty, and each subgraph with `checkp
 
 from __future__ import annotations
 
+from collections import Counter
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass, field
 from typing import Any
@@ -19,10 +20,12 @@ from ..turns import Part, Turn, TurnState
 from . import _content, _parts
 from ._earlier_turns import beyond_history
 from ._langgraph_threads import MESSAGES
-from ._langgraph_values import Codec, Packer, Tree, is_same
+from ._langgraph_values import Codec, Packer, Tree, is_same, is_same_tree
 from ._step_log import Piece, pieces_of, texts_in
 
 _CODEC = Codec()
+# With a wait's name, this names a step which says that the graph has come to rest there.
+ASKING = "asking-"
 
 Values = dict[str, dict[str, Tree]]
 
@@ -63,10 +66,12 @@ class Memory:
             self.messages[""].append(_asked(turn["content"], turn["id"]))
         else:
             self.messages[""] += _messages_in(turn)
+        # How many messages have been put at the start of each namespace.
+        first: Counter[str] = Counter()
         for change in changes:
-            self._apply(change)
+            self._apply(change, first)
 
-    def _apply(self, change: list[Any]) -> None:
+    def _apply(self, change: list[Any], first: Counter[str]) -> None:
         match change:
             case ["begin", values, namespaces]:
                 self.values = values
@@ -85,7 +90,10 @@ class Memory:
                 messages[:] = (message if it.id == message.id else it for it in messages)
             case ["insert", namespace, tree, before]:
                 messages = self.messages.setdefault(namespace, [])
-                messages.insert(_index_of(before, messages), _CODEC.decode(tree))
+                if (index := _index_of(before, messages)) is None:
+                    # The message that followed has been trimmed, with all before it.
+                    index, first[namespace] = first[namespace], first[namespace] + 1
+                messages.insert(index, _CODEC.decode(tree))
 
     def without_earlier_media(self) -> Memory:
         asked = self.messages[""][-1]
@@ -103,7 +111,7 @@ class Memory:
         return Packer().pack([["begin", self.values, list(self.messages)]])
 
     def begin_with(self, beginning: str) -> None:
-        self._apply(*Packer().unpack(beginning))
+        self._apply(Packer().unpack(beginning)[0], Counter())
 
     def changes_to(self, state: dict[str, dict[str, Any]], turn_id: str) -> list[Piece]:
         """The results of the parts that make `state` of this memory."""
@@ -117,7 +125,7 @@ class Memory:
                 if key == MESSAGES and (namespace == "" or _are_messages(value)):
                     messages = _mended(convert_to_messages(value), turn_id)
                     yield from _differences(namespace, self.messages.get(namespace, []), messages)
-                elif (tree := _CODEC.encode(value)) != before.get(key) or key not in before:
+                elif not is_same_tree(tree := _CODEC.encode(value), before.get(key)) or key not in before:
                     yield ["set", namespace, key, tree]
 
 
@@ -135,11 +143,11 @@ def _are_messages(value: Any) -> bool:
     return isinstance(value, list) and all(isinstance(it, BaseMessage) for it in value)
 
 
-def _index_of(id: str | None, messages: list[BaseMessage]) -> int:
-    """None is the end. A message that is missing has been trimmed, with all before it."""
+def _index_of(id: str | None, messages: list[BaseMessage]) -> int | None:
+    """The id None is the end."""
     if id is None:
         return len(messages)
-    return next((index for index, it in enumerate(messages) if it.id == id), 0)
+    return next((index for index, it in enumerate(messages) if it.id == id), None)
 
 
 def _differences(namespace: str, old: list[BaseMessage], new: list[BaseMessage]) -> Iterator[list[Any]]:
@@ -167,14 +175,12 @@ def _mended(messages: Sequence[BaseMessage], turn_id: str) -> list[BaseMessage]:
     """Gives each message an id of its own, and each call a result, since models refuse a call without."""
     mended: list[BaseMessage] = []
     unanswered: list[str] = []
-    for message in [*messages, None]:
-        if isinstance(message, ToolMessage):
-            unanswered = [it for it in unanswered if it != message.tool_call_id]
-        else:
+    answered = _answered_later(messages)
+    for at, message in enumerate([*messages, None]):
+        if not isinstance(message, ToolMessage):
             mended += (ToolMessage(_parts.NOT_RUN, tool_call_id=it, status="error") for it in unanswered)
-            unanswered = (
-                [it["id"] or "" for it in message.tool_calls] if isinstance(message, AIMessage) else []
-            )
+            calls = message.tool_calls if isinstance(message, AIMessage) else []
+            unanswered = [it["id"] or "" for it in calls if (at, it["id"]) not in answered]
         mended += [message] if message else []
     ids: set[str | None] = {None}
     for index, it in enumerate(mended):
@@ -184,13 +190,47 @@ def _mended(messages: Sequence[BaseMessage], turn_id: str) -> list[BaseMessage]:
     return mended
 
 
+def _answered_later(messages: Sequence[BaseMessage]) -> set[tuple[int, str | None]]:
+    """The index and the id of each call that has a result. Some models give a later call the same id."""
+    callers: dict[str | None, int] = {}
+    answered: set[tuple[int, str | None]] = set()
+    for index, message in enumerate(messages):
+        if isinstance(message, ToolMessage) and message.tool_call_id in callers:
+            answered.add((callers[message.tool_call_id], message.tool_call_id))
+        callers |= {it["id"]: index for it in getattr(message, "tool_calls", ())}
+    return answered
+
+
 def _messages_in(turn: TurnState) -> list[BaseMessage]:
-    content, parts = _content.of_earlier_turn(turn, lambda _: False)
+    # A graph that waits runs no node, so its open calls were waiting too.
+    asked = (it["name"].removeprefix(ASKING) for it in turn.get("steps", []) if it["name"].startswith(ASKING))
+    was_waiting = any(it not in turn["replies"] for it in asked)
+    content, parts = _content.of_earlier_turn(turn, lambda _: not was_waiting)
     messages: list[BaseMessage] = [_asked(content, turn["id"])]
     for index, part in enumerate(parts):
-        if not _parts.is_break(part):
+        if _parts.kind_of(part) and not _parts.is_break(part):
             _add(part, messages, f"{turn['id']}/{index}")
+    pieces = (
+        it["result"] for it in parts if it["type"] == _parts.OWN_MESSAGE and it.get("of") == "langgraph"
+    )
+    for own in (_CODEC.decode(Packer().unpack(it)) for it in texts_in(filter(None, pieces))):
+        messages = [_with_reasoning(it, own) for it in messages]
     return _mended(_with_results_after_calls(messages), f"{turn['id']}/mended")
+
+
+def _with_reasoning(message: BaseMessage, own: Any) -> BaseMessage:
+    """`own` is the model's message. Some of its calls may have been left out, and its text changed."""
+    kept = {it["id"] for it in getattr(message, "tool_calls", ())}
+    left_out = {it["id"] for it in own.tool_calls} - kept
+    if len(left_out) == len(own.tool_calls) or not isinstance(message, AIMessage) or message.text != own.text:
+        return message
+    content = own.content
+    if isinstance(content, list):
+        ids = ({it.get("id"), it.get("call_id")} if isinstance(it, dict) else set() for it in content)
+        content = [it for it, own_ids in zip(content, ids, strict=True) if own_ids.isdisjoint(left_out)]
+    more = {name: it for name, it in own.additional_kwargs.items() if name != "tool_calls"}
+    fields = {"content": content, "additional_kwargs": more, "response_metadata": own.response_metadata}
+    return message.model_copy(update=fields)
 
 
 def _add(part: Part, messages: list[BaseMessage], id: str) -> None:

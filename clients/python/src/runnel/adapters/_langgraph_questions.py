@@ -10,7 +10,9 @@ import sys
 from dataclasses import dataclass
 from typing import Any
 
-from langgraph.types import interrupt
+from langgraph.errors import GraphInterrupt
+from langgraph.types import Interrupt, interrupt
+from pydantic import TypeAdapter, ValidationError
 
 from ..turns import Fail
 from ._json import as_json
@@ -20,10 +22,29 @@ from ._langgraph_values import Codec
 RESUME = "__resume__"
 
 
-@dataclass(frozen=True)
+@dataclass
 class Reply:
     question: Any
     value: Any
+
+    # These are not stored: a stored reply has been taken.
+    __slots__ = ("__dict__", "_interrupt_id", "_is_refused")
+
+    def allow_refusal(self, interrupt_id: str) -> None:
+        """Has its question asked again if the value does not fit the `response_schema`."""
+        self._interrupt_id = interrupt_id
+
+    @property
+    def is_refused(self) -> bool:
+        return getattr(self, "_is_refused", False)
+
+    def check(self, schema: TypeAdapter[Any] | None, asked: Any) -> None:
+        if schema and (id := getattr(self, "_interrupt_id", None)):
+            try:
+                schema.validate_python(self.value)
+            except ValidationError:
+                self._is_refused = True
+                raise GraphInterrupt((Interrupt(asked, id, response_schema=schema.json_schema()),)) from None
 
     def __bool__(self) -> bool:
         raise TypeError("this version of LangGraph has passed a reply on without its question being checked")
@@ -41,4 +62,5 @@ class Replies(list[Reply]):
         asked = Codec().decode(Codec().encode(caller.f_locals["value"]))
         if asked != found.question and as_json(asked) != as_json(found.question):
             raise Fail("the question has changed since it was shown, so ask again", "question_changed")
+        found.check(caller.f_locals["adapter"], caller.f_locals["value"])
         return found.value

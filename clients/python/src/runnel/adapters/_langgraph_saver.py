@@ -16,13 +16,18 @@ from langgraph.checkpoint.base import WRITES_IDX_MAP, BaseCheckpointSaver, Check
 from langgraph.checkpoint.serde.types import _TranscriptWrite
 
 from ._langgraph_answer import Answer
+from ._langgraph_edits import EditingCodec
 from ._langgraph_questions import RESUME, Replies
 from ._langgraph_threads import INTERRUPT, MESSAGES, NO_OUTPUT
 from ._langgraph_values import Codec, Packer, Tree
+from ._langgraph_written import HOOKS
 from ._step_log import StepLog
 
 T = TypeVar("T")
 Json = dict[str, Any]
+
+# The id of the checkpoint that a thread begins with, which stored checkpoints name as their parent.
+FIRST_CHECKPOINT = "00000000-0000-6000-8000-000000000000"
 
 
 @dataclass
@@ -35,10 +40,24 @@ class _Checkpoint:
     writes: dict[tuple[str, str, int], tuple[str, Tree]] = field(default_factory=dict)
 
 
+class _Unwritten(dict[str, int]):
+    """The versions of the memory that a subgraph begins a turn with.
+
+    In a run that resumes, LangGraph resumes each subgraph that has versions, and would return that memory as
+    the answer. But it keeps no value that lacks a version.
+    """
+
+    def __bool__(self) -> bool:
+        return any(self.values())
+
+    def copy(self) -> _Unwritten:
+        return _Unwritten(self)
+
+
 class Saver(BaseCheckpointSaver[int]):
     """What is put before `replay` is the state that the turn begins with, and is not logged."""
 
-    def __init__(self, thread: str, log: StepLog, codec: Codec, answer: Answer) -> None:
+    def __init__(self, thread: str, log: StepLog, codec: EditingCodec, answer: Answer) -> None:
         super().__init__()
         self._thread, self._log, self._codec, self._answer = thread, log, codec, answer
         self._loop = asyncio.get_running_loop()
@@ -80,17 +99,27 @@ class Saver(BaseCheckpointSaver[int]):
                 value = start + [it.value for it in value.entries]
             if key in new_versions or key not in before:
                 changed[key] = encode(value)
+        # The channels that start nodes end with their names.
+        has_hook = any(it.endswith(HOOKS) for it in checkpoint.get("updated_channels") or ())
         self._add(
             namespace=namespace,
             id=checkpoint["id"],
+            has_hook=has_hook,
             parent=parent,
             head=encode([checkpoint | {"channel_values": {}}, metadata], shares=False),
             changed=changed,
             kept=[key for key in checkpoint["channel_values"] if key not in changed],
         )
+        if metadata.get("source") == "input" and has_memory(namespace):
+            # A later attempt would take the end of the subgraph's last call for this one's.
+            await self._store()
         # The next tasks wait for this call, and so for the last tasks' writes.
         async with self._storing:
             self._raise_failure()
+            if not has_hook and self._answer.pass_hooks(namespace):
+                self._answer.catch_up()
+        # A call must be in the answer before it runs, or a stop would hide it.
+        await self._answer.parts.join()
         return self._config(namespace, checkpoint["id"])
 
     async def aput_writes(
@@ -109,6 +138,7 @@ class Saver(BaseCheckpointSaver[int]):
             except ValueError as error:
                 self._failure = error
                 raise
+        edits = self._codec.take_edits()
         self._add(
             namespace=namespace,
             id=config["configurable"]["checkpoint_id"],
@@ -116,6 +146,8 @@ class Saver(BaseCheckpointSaver[int]):
             path=task_path,
             writes=[[channel, self._codec.encode(value)] for channel, value in writes],
             within=self._answer.tasks_around(task_id) if is_shown else None,
+            is_private=self._answer.has_private_model(task_id),
+            edits=edits,
         )
         if not is_input:
             await self._store()
@@ -129,6 +161,8 @@ class Saver(BaseCheckpointSaver[int]):
         decode = self._codec.decode
         checkpoint, metadata = decode(found.head)
         checkpoint["channel_values"] = {key: decode(it) for key, it in found.values.items()}
+        if namespace and id == FIRST_CHECKPOINT:
+            checkpoint["channel_versions"] = _Unwritten.fromkeys(checkpoint["channel_versions"], 0)
         order = sorted(found.writes, key=lambda it: writes_sort_key(*it))
         writes = [(it[1], found.writes[it][0], decode(found.writes[it][1])) for it in order]
         # A task that has asked gets its list even if that is empty: LangGraph adds the next reply to it.
@@ -193,6 +227,8 @@ class Saver(BaseCheckpointSaver[int]):
             own.values = {key: known[entry["parent"]].values[key] for key in entry["kept"]} | entry["changed"]
             known[entry["id"]] = own
             return
+        for old, new in entry.get("edits", []):
+            self._codec.edit(old, new)
         for index, (channel, value) in enumerate(entry["writes"]):
             key = entry["path"], entry["task"], WRITES_IDX_MAP.get(channel, index)
             if channel == INTERRUPT:
@@ -225,6 +261,18 @@ class Saver(BaseCheckpointSaver[int]):
 
     def _report(self, entries: list[Json]) -> None:
         for entry in entries:
-            if entry.get("within") is not None and {channel for channel, _ in entry["writes"]} - NO_OUTPUT:
+            if "task" not in entry and not entry.get("has_hook"):
+                self._answer.pass_hooks(entry["namespace"])
+            for trees in entry.get("edits", []):
+                self._answer.take_edit(*map(Codec().decode, trees))
+            channels = {channel for channel, _ in entry.get("writes", [])}
+            if INTERRUPT in channels:
+                self._answer.release()
+            if entry.get("within") is not None and channels - NO_OUTPUT:
                 written = [self._codec.decode(it) for channel, it in entry["writes"] if channel == MESSAGES]
-                self._answer.take_writes(entry["task"], entry["within"], written)
+                self._answer.take_writes(entry, written)
+
+
+def has_memory(namespace: str) -> bool:
+    """Whether it is that of a subgraph with `checkpointer=True`. Any other has its task's id in it."""
+    return bool(namespace) and ":" not in namespace

@@ -10,9 +10,11 @@ from __future__ import annotations
 import base64
 import dataclasses
 import enum
+import functools
 import hashlib
 import sys
 import zlib
+from collections import deque
 from collections.abc import Iterator, Mapping, Sequence
 from typing import Any, cast
 
@@ -33,6 +35,8 @@ _ATOMS = {type(None), str, bool, int}
 _COLLECTIONS: dict[str, type] = {"tuple": tuple, "set": set, "frozenset": frozenset}
 # A text of this length is stored once in a turn, however many checkpoints have it.
 _LONG_TEXT = 256
+# Among an object's fields, this has its private attributes, or those that `__post_init__` has set.
+_UNDECLARED = "__undeclared__"
 # MessagePack's extension codes for a `Shared` itself, and for the digest of one that came earlier.
 _WHOLE, _DIGEST = 1, 2
 
@@ -100,6 +104,8 @@ class Codec:
             return ["list", *self._items(value, shares)]
         if type(value) in _COLLECTIONS.values():
             return [type(value).__name__, *(self.encode(it, shares) for it in value)]
+        if type(value) is deque:
+            return ["deque", value.maxlen, *(self.encode(it, shares) for it in value)]
         if isinstance(value, Send):
             return ["send", *(self.encode(it, shares) for it in (value.node, value.arg, value.timeout))]
         if shares and isinstance(value, BaseMessage):
@@ -131,6 +137,8 @@ class Codec:
         if tag == "send":
             node, argument, timeout = map(self.decode, rest)
             return Send(node, argument, timeout=timeout)
+        if tag == "deque":
+            return deque(map(self.decode, rest[1:]), rest[0])
         if tag == "int":
             return int(rest[0], 16)
         if tag == "plain":
@@ -172,6 +180,11 @@ def is_same(one: BaseMessage, other: BaseMessage) -> bool:
     return (type(one), vars(one), one.model_extra) == (type(other), vars(other), other.model_extra)
 
 
+def is_same_tree(one: Tree, other: Tree) -> bool:
+    """Unlike `==`, it tells 1 from 1.0 and from True."""
+    return one == other and Packer().pack(one) == Packer().pack(other)
+
+
 def copy_of(message: BaseMessage) -> BaseMessage:
     """A node may change a message in place, and that must show as a change."""
     copy = message.__copy__()
@@ -187,20 +200,47 @@ def _copied(value: Any) -> Any:
 
 def _plain(value: Any) -> bytes:
     kind, data = _STRICT.dumps_typed(value)
-    if kind != "msgpack" or not isinstance(value, type(_STRICT.loads_typed((kind, data)))):
+    back = _STRICT.loads_typed((kind, data)) if kind == "msgpack" else None
+    # An array compares its items one by one.
+    if not isinstance(value, type(back)) or ((value == back) is False and value == value):
         raise TypeError(f"a graph's {type(value).__name__} can't be stored with its type; use a dataclass")
     return data
 
 
 def _fields_of(value: Any) -> dict[str, Any] | None:
     if isinstance(value, BaseModel):
-        return dict(BaseModel.__iter__(value))
+        # An attribute that a factory makes anew, such as a lock, need not be one that can be stored.
+        made = {key for key, it in value.__private_attributes__.items() if it.default_factory}
+        private = {
+            key: it
+            for key, it in (value.__pydantic_private__ or {}).items()
+            if key not in made or _can_store(it)
+        }
+        return dict(BaseModel.__iter__(value)) | ({_UNDECLARED: private} if private else {})
     if dataclasses.is_dataclass(value) and not isinstance(value, type):
-        return {it.name: getattr(value, it.name) for it in dataclasses.fields(value)}
+        fields = {it.name: getattr(value, it.name) for it in dataclasses.fields(value)}
+        others = {
+            key: it
+            for key, it in getattr(value, "__dict__", {}).items()
+            if key not in fields
+            and key != "__orig_class__"
+            and not isinstance(getattr(type(value), key, None), functools.cached_property)
+        }
+        return fields | ({_UNDECLARED: others} if others else {})
     return value._asdict() if isinstance(value, tuple) and hasattr(value, "_asdict") else None
 
 
+def _can_store(value: Any) -> bool:
+    try:
+        Codec().encode(value)
+    except TypeError:
+        return False
+    return True
+
+
 def _name_of(kind: type) -> tuple[str, str]:
+    # `Page[Item]` is in no module, and its objects equal those of `Page`.
+    kind = getattr(kind, "__pydantic_generic_metadata__", {}).get("origin") or kind
     if _class_at(kind.__module__, kind.__qualname__) is not kind:
         raise TypeError(f"no other server could find the class {kind.__qualname__}; define it in a module")
     return kind.__module__, kind.__qualname__
@@ -215,9 +255,9 @@ def _class_at(module: str, name: str) -> Any:
 
 def _object_of(module: str, name: str, fields: dict[str, Any]) -> Any:
     """A field that a deploy has added gets its default."""
-    kind = _class_at(module, name)
+    kind, undeclared = _class_at(module, name), fields.pop(_UNDECLARED, {})
     if issubclass(kind, BaseModel):
-        return _model_of(kind, fields)
+        return _model_of(kind, fields, undeclared)
     if issubclass(kind, enum.Enum):
         try:
             return kind(fields["value"])
@@ -234,12 +274,13 @@ def _object_of(module: str, name: str, fields: dict[str, Any]) -> Any:
                 object.__setattr__(made, it.name, fields.get(it.name, it.default))
             elif it.default_factory is not dataclasses.MISSING:
                 object.__setattr__(made, it.name, it.default_factory())
+        getattr(made, "__dict__", {}).update(undeclared)
         return made
     log.warning("this server has no class %s.%s, so a graph gets a dict of its fields", module, name)
     return fields
 
 
-def _model_of(kind: type[BaseModel], fields: dict[str, Any]) -> BaseModel:
+def _model_of(kind: type[BaseModel], fields: dict[str, Any], undeclared: dict[str, Any]) -> BaseModel:
     """`model_construct` would call the class's `model_post_init` with the stored values."""
     values: dict[str, Any] = {}
     for name, field in kind.__pydantic_fields__.items():
@@ -252,7 +293,7 @@ def _model_of(kind: type[BaseModel], fields: dict[str, Any]) -> BaseModel:
         "__dict__": values,
         "__pydantic_fields_set__": set(values),
         "__pydantic_extra__": fields if kind.model_config.get("extra") == "allow" else None,
-        "__pydantic_private__": _defaults_of(private) if private else None,
+        "__pydantic_private__": _defaults_of(private) | undeclared if private else None,
     }
     made = object.__new__(kind)
     BaseModel.__setstate__(made, state)

@@ -50,6 +50,8 @@ class Answer:
             self._held_events.append(event.data)
             if not is_judged or (_is_last(event.data) and self._has_next_response_calls()):
                 yield from self.release()
+            else:
+                yield from self._hosted_calls_in(event.data)
         elif (item := as_json(event.item.raw_item)).get("type") == "function_call":
             self._open_calls.append(item["call_id"])
             yield from self._messages.add(_parts.tool_call(item["call_id"], item["name"], item["arguments"]))
@@ -62,6 +64,13 @@ class Answer:
 
     def _has_next_response_calls(self) -> bool:
         return _has_calls(self._steps.response(self._responses + 1)[1]["output"])
+
+    def _hosted_calls_in(self, held: Any) -> Iterator[Part]:
+        """They have had their effects, whatever becomes of the text. An image is the output itself."""
+        items = [dump(held.item)] if held.type == "response.output_item.done" else []
+        for item in self._steps.response(self._responses + 1)[1]["output"] if _is_last(held) else items:
+            if item["type"] != "image_generation_call":
+                yield from self._hosted(item)
 
     def release(self) -> Iterator[Part]:
         results, events = self._held_results, self._held_events

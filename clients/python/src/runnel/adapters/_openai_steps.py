@@ -2,23 +2,16 @@
 
 The first attempt gives the SDK what the application's own objects have returned. A replay gives it the stored
 outcomes, changes the context as they did, and calls nothing, so it can change no outcome.
-
-A run inside a tool or a guardrail has steps of its own, so its calls keep their ids through a kill and its
-responses are billed. Any code can begin such a run, so `AgentRunner` is wrapped. It acts as before everywhere
-else (journal 4641).
 """
 
 from __future__ import annotations
 
 import asyncio
 import contextlib
-import contextvars
 import copy
-import functools
 import inspect
 from collections import Counter
 from collections.abc import AsyncGenerator, Awaitable, Callable, Iterator
-from dataclasses import dataclass, field
 from typing import Any
 
 from agents import (
@@ -38,7 +31,6 @@ from agents import (
     OutputGuardrailResult,
     RunConfig,
     RunContextWrapper,
-    RunState,
     ShellTool,
     Tool,
     ToolApprovalItem,
@@ -48,7 +40,6 @@ from agents import (
     ToolOutputGuardrail,
     ToolOutputGuardrailTripwireTriggered,
 )
-from agents.run import AgentRunner
 from agents.tool import _DEFAULT_FAILURE_HANDLED_ATTR, _invoke_function_tool_with_metadata
 from agents.tool_context import ToolContext
 from agents.util._approvals import evaluate_function_tool_approval
@@ -60,41 +51,13 @@ from . import _openai_responses as responses
 from ._changes import Changes
 from ._json import as_json
 from ._openai_history import Json
+from ._openai_inner_runs import Caller, current_caller, stand_in, unstepped
 from ._openai_outcomes import error_outcome, is_outcome, outcome_of, replayed
 from ._rate_limits import is_limit
 from ._records import digest
 
 _LOCAL_TOOLS = (ApplyPatchTool, ComputerTool, CustomTool, LocalShellTool)
 _WITHHELD = "The tool's result is withheld."
-
-
-@dataclass
-class _Caller:
-    """A step that is running the application's code."""
-
-    steps: Steps
-    name: str
-    # An agent that is a tool does nothing but run, so its run needs no telling apart from others.
-    is_agent: bool
-    loop: asyncio.AbstractEventLoop
-    is_running: bool = True
-    runs: list[Steps] = field(default_factory=list)
-    counts: Counter[str] = field(default_factory=Counter)
-
-
-_caller: contextvars.ContextVar[_Caller | None] = contextvars.ContextVar("caller", default=None)
-
-
-def _with(original: Any, **attributes: object) -> Any:
-    """A copy of the same class, which the SDK looks at. All turns share the original."""
-    changed = copy.copy(original)
-    vars(changed).update(attributes, _unstepped=original)
-    return changed
-
-
-def _unstepped(value: Any) -> Any:
-    """An inner run inherits the outer one's configuration."""
-    return getattr(value, "_unstepped", value)
 
 
 class Steps:
@@ -167,12 +130,12 @@ class Steps:
 
         async def call() -> Json:
             changes = self._changes.watch()
-            outside = _caller.set(caller := _Caller(self, name, is_agent, asyncio.get_running_loop()))
+            outside = current_caller.set(caller := Caller(self, name, is_agent, asyncio.get_running_loop()))
             try:
                 return await function() | changes()
             finally:
                 caller.is_running = False
-                _caller.reset(outside)
+                current_caller.reset(outside)
 
         return await self._turn.step(name, call)
 
@@ -191,9 +154,9 @@ class Steps:
         return self._name_for("verdict", f"{subject}/{self._asked[subject]}")
 
     def config(self, config: RunConfig) -> RunConfig:
-        provider: ModelProvider = _unstepped(config.model_provider)
-        stepped = _with(provider, get_model=lambda name: self._model(provider.get_model(name)))
-        changed: RunConfig = _with(
+        provider: ModelProvider = unstepped(config.model_provider)
+        stepped = stand_in(provider, get_model=lambda name: self._model(provider.get_model(name)))
+        changed: RunConfig = stand_in(
             config, model=self._model(config.model), model_provider=stepped, **self._guardrails_of(config)
         )
         return changed
@@ -205,7 +168,7 @@ class Steps:
             number, self._is_resuming = self._responses + (0 if self._is_resuming else 1), False
             used = self._used_tools(number) - {tool.name for tool in tools}
             former = [
-                _with(it, is_enabled=True)
+                stand_in(it, is_enabled=True)
                 for it in stepped.tools
                 if isinstance(it, FunctionTool) and it.name in used
             ]
@@ -213,7 +176,7 @@ class Steps:
             self._guarded.update(it.name for it in tools if getattr(it, "tool_output_guardrails", None))
             return [*map(self._tool, [*tools, *former, *self._stand_ins(dropped, number)])]
 
-        if id(agent := _unstepped(agent)) not in self._agents:
+        if id(agent := unstepped(agent)) not in self._agents:
             # `clone` calls the constructor, and a subclass may have its own.
             stepped = agent.clone() if type(agent) is Agent else copy.copy(agent)
             self._agents[id(agent)] = (agent, stepped)
@@ -255,15 +218,13 @@ class Steps:
 
         if not isinstance(target, Handoff):
             return self.agent(target)
-        return _with(target, on_invoke_handoff=invoke, is_enabled=is_enabled)
+        return stand_in(target, on_invoke_handoff=invoke, is_enabled=is_enabled)
 
     def _guardrails_of(self, owner: Agent[Any] | RunConfig) -> dict[str, list[Any]]:
         return {
-            "input_guardrails": [
-                self._input_guardrail(_unstepped(it)) for it in owner.input_guardrails or []
-            ],
+            "input_guardrails": [self._input_guardrail(unstepped(it)) for it in owner.input_guardrails or []],
             "output_guardrails": [
-                self._output_guardrail(_unstepped(it)) for it in owner.output_guardrails or []
+                self._output_guardrail(unstepped(it)) for it in owner.output_guardrails or []
             ],
         }
 
@@ -301,7 +262,7 @@ class Steps:
             finally:
                 screening.set_result(refusal)
 
-        return _with(guardrail, run=run)
+        return stand_in(guardrail, run=run)
 
     async def _await_screenings(self) -> None:
         """Nothing of a response is shown, stored or run before the input has passed."""
@@ -320,7 +281,7 @@ class Steps:
             self._open_verdicts -= not output.tripwire_triggered
             return OutputGuardrailResult(guardrail, agent_output, agent, output)
 
-        return _with(guardrail, run=run)
+        return stand_in(guardrail, run=run)
 
     def _tool(self, tool: Tool) -> Any:
         is_local = isinstance(tool, _LOCAL_TOOLS) or (isinstance(tool, ShellTool) and tool.executor)
@@ -337,14 +298,15 @@ class Steps:
             # What has been decided stands, even if the policy has changed since.
             if self._name_for("approval", call_id) in self._turn.replies:
                 return True
-            if self._name_for("tool", call_id) in self._turn.steps:
+            # The code around an inner run gives its approvals, and expects to be asked again.
+            if self._name_for("tool", call_id) in self._turn.steps and not self._is_inner:
                 return False
             # The SDK asks a person if a default or a coercion would change what the policy has seen.
             verdict = await evaluate_function_tool_approval(tool, context, _parts.as_text(arguments), call_id)
             return verdict.outcome != "invoke"
 
         before, after = tool.tool_input_guardrails, tool.tool_output_guardrails
-        return _with(
+        return stand_in(
             tool,
             on_invoke_tool=invoke,
             needs_approval=needs_approval,
@@ -454,9 +416,9 @@ class Steps:
         return vet
 
     def _model(self, model: Model | str | None) -> Any:
-        if not isinstance(model := _unstepped(model), Model):
+        if not isinstance(model := unstepped(model), Model):
             return model
-        return _with(
+        return stand_in(
             model,
             stream_response=lambda *args, **options: self._stream(model, args, options),
             get_response=lambda *args, **options: self._get(model, args, options),
@@ -499,7 +461,8 @@ class Steps:
         step.add_done_callback(lambda _: events.put_nowait(None))
         try:
             while (event := await events.get()) is not None:
-                await self._await_screenings()
+                if self._screenings:
+                    await self._await_screenings()
                 yield event
             response = step.result()
         finally:
@@ -508,7 +471,7 @@ class Steps:
         self._note(response)
         yield completed or responses.event_of(response)
 
-    def inner(self, caller: _Caller, agent: Agent[Any], input: Any, context: Any) -> Steps:
+    def inner(self, caller: Caller, agent: Agent[Any], input: Any, context: Any) -> Steps:
         """A run with another input than the stored one is another run."""
         subject = "" if caller.is_agent else digest(_parts.as_text([agent.name, as_json(input)]))
         caller.counts[subject] += 1
@@ -555,45 +518,3 @@ def _handoff_name(target: Any) -> str:
 
 async def _refuse_call(context: ToolContext[Any], _: str) -> None:
     raise RuntimeError(f"the agent no longer has the tool {context.tool_name}")
-
-
-def _with_steps(agent: Agent[Any], input: Any, options: Json) -> tuple[Agent[Any], Json]:
-    """The arguments of a run, with stand-ins if a step of a turn has begun it."""
-    caller, config = _caller.get(), options.get("run_config")
-    # A tool may call the adapter's `run` itself.
-    if caller is None or (getattr(agent, "_is_outermost", False) and not caller.steps.owns(agent)):
-        return agent, options
-    config = RunConfig(**config) if isinstance(config, dict) else config or RunConfig()
-    steps = None
-    if caller.is_running and asyncio._get_running_loop() is caller.loop:
-        if isinstance(input, RunState):
-            steps = next((it for it in caller.runs if it.owns(input._current_agent)), None)
-        else:
-            steps = caller.steps.inner(caller, agent, input, options.get("context"))
-    if steps:
-        return steps.agent(agent), options | {"run_config": steps.config(config)}
-    # It runs in another thread, or has been left running, and must not use the outer run's steps.
-    plain = {it: _unstepped(getattr(config, it)) for it in ("model", "model_provider")}
-    for name in ("input_guardrails", "output_guardrails"):
-        plain[name] = [*map(_unstepped, getattr(config, name) or [])]
-    return agent, options | {"run_config": _with(config, **plain) if options.get("run_config") else None}
-
-
-def _wrap_runner() -> None:
-    run, run_streamed = AgentRunner.run, AgentRunner.run_streamed
-
-    @functools.wraps(run)
-    async def stepped_run(self: AgentRunner, starting_agent: Any, input: Any, **options: Any) -> Any:
-        agent, options = _with_steps(starting_agent, input, options)
-        return await run(self, agent, input, **options)
-
-    @functools.wraps(run_streamed)
-    def stepped_run_streamed(self: AgentRunner, starting_agent: Any, input: Any, **options: Any) -> Any:
-        agent, options = _with_steps(starting_agent, input, options)
-        return run_streamed(self, agent, input, **options)
-
-    AgentRunner.run = stepped_run  # type: ignore[method-assign]
-    AgentRunner.run_streamed = stepped_run_streamed  # type: ignore[method-assign]
-
-
-_wrap_runner()

@@ -84,6 +84,11 @@ class PydanticRun:
         parts, self._parts = self._parts, []
         return parts
 
+    def _add(self, parts: list[Part]) -> Iterator[Any]:
+        """Gives the events of an empty message, so that the parts are taken before a stop can come."""
+        self._parts += parts
+        return _events_of(ModelResponse(parts=[TextPart("")] if parts else []))
+
     def begin(self, original: Any, adapter: Any, options: dict[str, Any]) -> AsyncIterator[Any]:
         name, *earlier = (f"{it}/{len(self._steps)}" for it in (self._step, *self._earlier))
         self._steps.append(steps := Steps(self._turn, name, earlier))
@@ -121,12 +126,14 @@ class PydanticRun:
                 if response:
                     for own in _events_of(response) if is_held else ():
                         yield own
-                    self._parts += [*_files_of(response), *parts_of_response(response)]
+                    for own in self._add([*_files_of(response), *parts_of_response(response)]):
+                        yield own
                 for own in after:
                     yield own
                 yield event
                 if isinstance(event, FunctionToolResultEvent):
-                    self._parts += parts_of_result(event, steps.tools)
+                    for own in self._add(parts_of_result(event, steps.tools)):
+                        yield own
         except Exception as error:
             self.error = error
             raise

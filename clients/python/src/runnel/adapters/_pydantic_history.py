@@ -50,7 +50,10 @@ def parts_of_result(event: FunctionToolResultEvent, tools: Any) -> list[Part]:
 
 
 def _parts_of(message: ModelMessage) -> list[Part]:
-    return [{"type": _parts.OWN_MESSAGE, "result": piece} for piece in pieces_of(packed(message))]
+    return [
+        {"type": _parts.OWN_MESSAGE, "of": "pydantic-ai", "result": piece}
+        for piece in pieces_of(packed(message))
+    ]
 
 
 def restored(messages: list[ModelMessage], given: Sequence[Any], parts: list[Part]) -> list[ModelMessage]:
@@ -80,7 +83,11 @@ def _kept_in(parts: list[Part]) -> Iterator[tuple[Part | None, Any]]:
     pieces: list[Any] = []
     for part in [*parts, {"type": "tool_result"}]:
         match part:
-            case {"type": _parts.OWN_MESSAGE, "result": [int(index), int(count), str()] as piece}:
+            case {
+                "type": _parts.OWN_MESSAGE,
+                "of": "pydantic-ai",
+                "result": [int(index), int(count), str()] as piece,
+            }:
                 pieces[index:] = [piece]
                 if index + 1 == count == len(pieces):
                     message = unpacked(next(texts_in(pieces)))

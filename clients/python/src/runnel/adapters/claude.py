@@ -32,7 +32,7 @@ from .._client import Client
 from .._errors import ConditionFailed, Refused, Unknown
 from .._limits import Duration
 from .._transient import is_transient
-from .._values import ChannelInfo, Position
+from .._values import ChannelInfo, Position, generation_of
 from ..wire.codes import Code
 from ._records import Record, RecordLog, digest, list_channels, pause_after_race, read_each
 
@@ -90,6 +90,8 @@ class RunnelSessionStore(SessionStore):
         # session may still be running, and only a message's parent tells which of the two it is from.
         # A channel whose failed batches have been dropped is here too, so that its parents are checked.
         self._successors: dict[str, set[str]] = {}
+        # For each of those channels, the generation that was last seen. A salvage raises that.
+        self._generations: dict[str, int | None] = {}
         # For each of those channels, the `uuid`s of the compactions that its latest load found.
         self._compactions: dict[str, set[str]] = {}
         # For each of those channels, the parent of the first message that was refused since its loss.
@@ -204,6 +206,7 @@ class RunnelSessionStore(SessionStore):
             last, end = await log.last()
             if late and not await self._continues_transcript(log.channel, late):
                 return False
+            self._note_generation(log.channel, end)
             remembered = self._lives.get(log.channel)
             life = self._lives.get(log.channel, end.life)
             has_message = _has_message(last)
@@ -230,6 +233,7 @@ class RunnelSessionStore(SessionStore):
                 if self._lives.get(log.channel) == remembered:
                     self._note_successor(log.channel, parent, entries)
                     self._remember(log.channel, written.life if first or life is not None else None)
+                    self._note_generation(log.channel, written)
                     self._note_last_message(log.channel, entries)
                 return True
 
@@ -301,6 +305,7 @@ class RunnelSessionStore(SessionStore):
         expected = self._lives.get(log.channel, None if is_remnant else found)
         if records and (any(map(_is_message, entries)) or expected == found):
             self._remember(log.channel, found)
+            self._note_generation(log.channel, records[-1].position)
             self._note_successor(log.channel, None, entries)
             self._note_last_message(log.channel, entries)
             if compactions := _uuids_of(filter(_is_compaction, entries)):
@@ -431,6 +436,13 @@ class RunnelSessionStore(SessionStore):
         if known is not None and (parent is None or parent in known):
             known |= _uuids_of(entries)
 
+    def _note_generation(self, channel: str, position: Position) -> None:
+        """A new generation may have taken back a batch that the running session goes on from."""
+        if channel in self._lives and position.life:
+            if self._generations.setdefault(channel, now := generation_of(position)) != now:
+                self._successors[channel] = set()
+            self._generations[channel] = now
+
     def _note_last_message(self, channel: str, entries: list[SessionStoreEntry]) -> None:
         if last := next(filter(_is_message, reversed(entries)), None):
             self._last_messages[channel] = last["uuid"]
@@ -445,6 +457,7 @@ class RunnelSessionStore(SessionStore):
             oldest, _ = self._lives.popitem(last=False)
             self._successors.pop(oldest, None)
             self._compactions.pop(oldest, None)
+            self._generations.pop(oldest, None)
             self._missing.pop(oldest, None)
             self._last_messages.pop(oldest, None)
 

@@ -1,6 +1,6 @@
 """Answers a turn with a LangGraph graph. docs/build/turns-langgraph.md is the guide.
 
-Each turn has a thread of its own. It begins with the state of the turn's branch (`_langgraph_memory`). Its
+Each turn has checkpoints of its own. It begins with the state of the turn's branch (`_langgraph_memory`). Its
 checkpoints are the turn's steps (`_langgraph_saver`), from which a later attempt goes on (journal 4240).
 """
 
@@ -8,6 +8,7 @@ from __future__ import annotations
 
 import asyncio
 import contextlib
+from collections import Counter
 from collections.abc import AsyncGenerator, Mapping
 from typing import Any, TypeVar
 
@@ -15,22 +16,23 @@ from langchain_core.language_models import BaseChatModel
 from langchain_core.runnables import RunnableConfig
 from langchain_core.runnables.config import merge_configs
 from langgraph.channels import LastValue
-from langgraph.checkpoint.base import empty_checkpoint
 from langgraph.graph.state import CompiledStateGraph
+from langgraph.pregel._checkpoint import empty_checkpoint
 from langgraph.types import Command, StateSnapshot
 
 from .._limits import Duration, seconds
-from ..turns import Part, Turn
+from ..turns import Part, Postpone, Turn
 from ..turns._attempt import DEFAULT_WAIT, Restart, log
 from . import _content, _parts
 from ._json import as_json
 from ._langgraph_answer import PUBLIC, Answer
-from ._langgraph_memory import Memory
+from ._langgraph_edits import EditingCodec
+from ._langgraph_memory import ASKING, Memory
 from ._langgraph_questions import Reply
-from ._langgraph_saver import Saver
+from ._langgraph_saver import FIRST_CHECKPOINT, Saver, has_memory
 from ._langgraph_siblings import Siblings
 from ._langgraph_threads import MESSAGES, Thread
-from ._langgraph_values import Codec, copy_of
+from ._langgraph_values import copy_of
 from ._rate_limits import postpone_if_limited
 from ._runs import Run
 from ._step_log import StepLog
@@ -39,8 +41,6 @@ __all__ = ["public", "run"]
 
 Graph = CompiledStateGraph[Any, Any, Any, Any]
 Model = TypeVar("Model", bound=BaseChatModel)
-# The id of the checkpoint that a thread begins with, which stored checkpoints name as their parent.
-_FIRST_CHECKPOINT = "00000000-0000-6000-8000-000000000000"
 
 
 def public(model: Model) -> Model:
@@ -130,42 +130,63 @@ class _GraphRun:
         self._turn, self._own, self._context, self._siblings = turn, own, context, siblings
         self._refusal_step = f"refused-{own.prefix}input"
         self.memory = memory.without_earlier_media() if self._refusal_step in turn.steps else memory
-        self._codec = Codec(self.memory.messages)
+        self._codec = EditingCodec(self.memory.messages)
         self.answer = Answer(graph, turn, own.messages, {it.id for it in memory.messages[""]})
-        self._saver = Saver(turn.id, StepLog(turn, own.step_name), self._codec, self.answer)
+        # These steps say that an attempt has shown what the graph's end, or a hook's error, has taken back.
+        self._end_step, self._rejection_step = (f"{it}-{own.prefix}answer" for it in ("ended", "rejected"))
+        self.answer.awaits_end = self._end_step in turn.steps
+        # Nodes name what they keep in a store by this, so it is the conversation's.
+        topic = turn._attempt._link._settings["topic"] if turn._attempt else ""
+        thread = f"{topic}/{turn.conversation}"
+        self._saver = Saver(thread, StepLog(turn, own.step_name), self._codec, self.answer)
         self._graph: Graph = graph.copy({"checkpointer": self._saver})
-        place: Any = {"configurable": {"thread_id": turn.id, "turn": turn}}
+        place: Any = {"configurable": {"thread_id": thread, "turn": turn}}
         self._place, self._thread = place, Thread(self._graph, place)
         self._config = merge_configs(config, place, {"callbacks": [self.answer, siblings]})
 
     async def finish(self, input: Mapping[str, Any], timeout: Duration) -> dict[str, dict[str, Any]]:
         """Runs the graph to its end, and gives its state and its subgraphs' by their namespaces."""
         await self._begin()
+        if self._rejection_step in self._turn.steps:
+            # An attempt that fails without having yielded keeps the last one's answer.
+            self.answer.parts.put_nowait({"type": "text", "text": ""})
         if not self._saver.replay():
             await self._advance({MESSAGES: [copy_of(self.memory.messages[""][-1])], **input})
         elif not (await self._state()).interrupts:
             await self._advance(None)
-        replies: dict[str, Any] = {}
+        replies: dict[str, Reply] = {}
+        tries: Counter[str] = Counter()
         while interrupts := (state := await self._state()).interrupts:
-            if not (asked := dict.fromkeys(it.id for it in interrupts if it.id not in replies)):
+            asked = dict.fromkeys(
+                it.id for it in interrupts if it.id not in replies or replies[it.id].is_refused
+            )
+            if not asked:
                 raise RuntimeError("the graph has not taken the replies to its interrupts")
+            self.answer.show_question()
             # A wait ends the attempt, and readers must have the answer so far by then.
             await self.answer.parts.join()
             for id in asked:
+                tries[id] += 1
+                name = f"interrupt-{self._own.prefix}{id}" + (f"-{tries[id]}" if tries[id] > 1 else "")
                 question = self._saver.questions[id]
-                name = f"interrupt-{self._own.prefix}{id}"
+                await self._turn.step(ASKING + name, lambda: None)
                 reply = await self._turn.wait(name, as_json(question), timeout=timeout)
                 replies[id] = Reply(question, _resume_value(question, reply))
+                if reply is not None:
+                    # After the timeout, there is nobody to ask again.
+                    replies[id].allow_refusal(id)
             # A graph may still show an interrupt that its subgraph has passed. LangGraph would give that
             # reply to the subgraph's next question.
             due = {id: replies[id] for id in asked.keys() - self._saver.passed_interrupts}
             await self._advance(Command(resume=due) if due else None)
         if state.next:
             raise RuntimeError(f"the graph has a breakpoint at {state.next[0]!r}; call interrupt() instead")
+        if not self.answer.settle(state.values.get(MESSAGES, [])):
+            await self._restart(self._end_step)
         return {"": state.values} | await self._subgraphs()
 
     async def _begin(self) -> None:
-        memory, first = self.memory, {**empty_checkpoint(), "id": _FIRST_CHECKPOINT}
+        memory, first = self.memory, {**empty_checkpoint(), "id": FIRST_CHECKPOINT}
         for namespace in memory.values.keys() | memory.messages.keys():
             values = {key: self._codec.decode(it) for key, it in memory.values.get(namespace, {}).items()}
             if namespace in memory.messages:
@@ -194,10 +215,19 @@ class _GraphRun:
             if error in self.answer.model_errors and not self._siblings.has_given_up:
                 await postpone_if_limited(error, self._turn)
                 await self._restart_if_refused(error)
+            if self.answer.has_shown_unjudged and not isinstance(error, Postpone):
+                await self._restart(self._rejection_step)
             raise
         self.answer.end_streams()
         if not self.answer.is_right:
             raise Restart
+
+    async def _restart(self, reason: str) -> None:
+        """Takes the answer back, once for each reason. The next attempt finds that among its steps."""
+        if reason not in self._turn.steps:
+            await self._turn.step(reason, lambda: True)
+            raise Restart
+        self.answer.catch_up()
 
     async def _restart_if_refused(self, error: Exception) -> None:
         """Goes on without the earlier turns' images, or they would fail every turn."""
@@ -210,7 +240,7 @@ class _GraphRun:
     async def _subgraphs(self) -> dict[str, dict[str, Any]]:
         """The state of those with a memory. Any other has its task's id in its namespace."""
         known = self._saver.checkpoints
-        ran = [it for it, ids in known.items() if it and ":" not in it and set(ids) - {_FIRST_CHECKPOINT}]
+        ran = [it for it, ids in known.items() if has_memory(it) and set(ids) - {FIRST_CHECKPOINT}]
         return {it: (await self._thread.memory(it, next(reversed(known[it]))))[1] for it in ran}
 
 
@@ -221,4 +251,6 @@ def _resume_value(question: Any, reply: Any) -> Any:
             return reply
         case {"action_requests": list(calls), "review_configs": _}, _:
             return {"decisions": [{"type": "approve" if _parts.approves(reply) else "reject"} for _ in calls]}
+        case {"type": "tool_approval"}, _ if not (isinstance(reply, dict) and "type" in reply):
+            return {"type": "approve" if _parts.approves(reply) else "reject"}
     return reply

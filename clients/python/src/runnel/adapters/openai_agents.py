@@ -21,6 +21,7 @@ from ..turns._attempt import DEFAULT_WAIT
 from ._early_results import EarlyResults
 from ._openai_answer import Answer
 from ._openai_history import input_of
+from ._openai_inner_runs import billing
 from ._openai_steps import Steps
 from ._rate_limits import postpone_if_limited
 from ._runs import Run
@@ -60,9 +61,9 @@ async def run(
 
         async def parts(start: Any, context: Any) -> AsyncGenerator[Part, None]:
             while True:
-                result = results.stream = Runner.run_streamed(
-                    agent, start, context, max_turns, results.hooks, config
-                )
+                with billing(turn):
+                    result = Runner.run_streamed(agent, start, context, max_turns, results.hooks, config)
+                results.stream = result
                 try:
                     async for event in result.stream_events():
                         for part in answer.take(event):

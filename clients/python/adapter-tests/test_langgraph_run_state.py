@@ -1,0 +1,235 @@
+"""What `langgraph.run` carries from one turn to the next, and what it makes of an answer at a graph's end."""
+
+from __future__ import annotations
+
+import asyncio
+import threading
+from collections import deque
+from collections.abc import AsyncIterator
+from dataclasses import dataclass
+from typing import Any, Generic, TypeVar
+
+import pytest
+from conftest import answering, latest
+from langchain.agents import create_agent
+from langchain_core.messages import AIMessage, HumanMessage, RemoveMessage, ToolMessage
+from langgraph.func import task
+from langgraph.graph import MessagesState
+from langgraph.graph.message import REMOVE_ALL_MESSAGES
+from langgraph.types import interrupt
+from pydantic import BaseModel, PrivateAttr
+from test_langgraph_run import BLOCK, IMAGE, Model, Shop, State, ask, chain, handler_of, reply
+
+from runnel.adapters import langgraph
+from runnel.adapters._langgraph_values import Codec, Packer
+from runnel.turns import Turn, Turns
+
+T = TypeVar("T")
+
+
+class Page(BaseModel, Generic[T]):
+    items: list[T]
+
+
+class Order(BaseModel):
+    count: int
+    _total: int = PrivateAttr(0)
+
+    def model_post_init(self, _: Any) -> None:
+        self._total = 5 * self.count
+
+
+class Guarded(BaseModel):
+    _lock: Any = PrivateAttr(default_factory=threading.Lock)
+
+
+@dataclass
+class Visit:
+    page: str
+
+
+def stored(value: Any) -> Any:
+    return Codec().decode(Packer().unpack(Packer().pack(Codec().encode(value))))
+
+
+def test_objects_come_back_equal() -> None:
+    values = [deque([Visit("prices")], 3), Order(count=3), Page[Visit](items=[Visit("home")])]
+    assert stored(values) == values and stored(values)[0].maxlen == 3 and stored(values)[1]._total == 15
+    assert not stored(Guarded())._lock.locked()
+
+
+async def answers(graph: Any, *contents: str, history: int = 99) -> list[str]:
+    """Without a cluster. Only the latest turns are in each one's history."""
+    earlier: list[Any] = []
+    for content in contents:
+        turn = Turn("c", content, content, {}, earlier[-history:], 1, "")
+        chunks = [it async for it in langgraph.run(graph, turn)]
+        parts, text = (
+            [it for it in chunks if isinstance(it, dict)],
+            "".join(it for it in chunks if isinstance(it, str)),
+        )
+        earlier.append(
+            {"id": content, "content": content, "parts": parts, "status": "completed", "text": text}
+        )
+    return [it["text"] for it in earlier]
+
+
+async def test_a_change_to_an_equal_number_lasts() -> None:
+    values = iter([{"gift": 1}, {"gift": True}, {"gift": 1.0}, None])
+    graph = chain(
+        State, lambda state: {"cart": next(values), "messages": [AIMessage(str(state.get("cart")))]}
+    )
+    assert (await answers(graph, *"abcd"))[1:] == ["{'gift': 1}", "{'gift': True}", "{'gift': 1.0}"]
+
+
+async def test_a_result_that_comes_later_than_another_message_is_the_only_one() -> None:
+    def call(state: MessagesState) -> Any:
+        seen.append([it.text for it in state["messages"] if it.type == "tool"])
+        return {"messages": [AIMessage("", tool_calls=[{"id": "1", "name": "refund", "args": {}}])]}
+
+    seen: list[list[str]] = []
+    result = lambda _: {"messages": [ToolMessage("Refunded.", tool_call_id="1")]}  # noqa: E731
+    await answers(chain(MessagesState, call, lambda _: {"messages": [AIMessage("Wait.")]}, result), *"ab")
+    assert seen == [[], ["Refunded."]]
+
+
+async def test_messages_before_a_trimmed_one_keep_their_order() -> None:
+    def summarize(state: MessagesState) -> Any:
+        seen.append([it.text for it in state["messages"]])
+        if state["messages"][-1].text == "b":
+            summary = [HumanMessage("So far?"), HumanMessage("This.")]
+            return {"messages": [RemoveMessage(REMOVE_ALL_MESSAGES), *summary, *state["messages"]]}
+
+    seen: list[list[str]] = []
+    await answers(chain(MessagesState, summarize), *"abc", history=1)
+    assert seen[-1] == ["So far?", "This.", "b", "c"]
+
+
+async def test_a_copy_of_a_message_keeps_what_was_changed_in_place() -> None:
+    def redact(state: State) -> Any:
+        seen.append(state.get("cart"))
+        original = state["messages"][-1].model_copy()
+        state["messages"][-1].content = "redacted"
+        return {"cart": original}
+
+    seen: list[Any] = []
+    assert await answers(chain(State, create_agent(Model(prompts=[])), redact), *"ab") == 2 * ["redacted"]
+    assert seen[1].text == "re a"
+
+
+async def test_a_thread_is_a_conversation(turns: Turns) -> None:
+    def tell(_: Any, config: Any) -> Any:
+        return {"messages": [AIMessage(config["configurable"]["thread_id"])]}
+
+    tell.__annotations__.clear()
+    async with answering(turns, handler_of(chain(MessagesState, tell))):
+        for conversation, id in (("ada", "1"), ("ada", "2"), ("bob", "1")):
+            await turns.send(conversation, "?", id=id)
+            await latest(turns, conversation, status="completed", text=f"{turns._topic}/{conversation}")
+
+
+@pytest.mark.parametrize("cut_at", [1, 2, 3, 4])
+async def test_a_subgraph_with_a_memory_answers_each_call_through_a_takeover(
+    turns: Turns, cut_at: int
+) -> None:
+    points, is_cut = [], asyncio.Event()
+
+    async def pass_point() -> None:
+        points.append(None)
+        if len(points) == 4 + cut_at:
+            is_cut.set()
+            await asyncio.Event().wait()
+
+    async def think(state: State) -> Any:
+        assert state["deltas"] == (["kept"] if "cart" in state else [])
+        await pass_point()
+        said = AIMessage(f"{state['messages'][-1].text}{len(state['messages'])}{state.get('cart', '')}")
+        return {"messages": [said]} | ({} if "cart" in state else {"cart": "!", "deltas": ["kept"]})
+
+    @task
+    async def look_up(text: str) -> str:
+        return text
+
+    async def consult(state: MessagesState) -> Any:
+        text = await look_up(state["messages"][-1].text)
+        said = []
+        for letter in "xy":
+            await pass_point()
+            said.append((await expert.ainvoke({"messages": [text + letter]}))["messages"][-1].text)
+        return {"messages": [AIMessage(" ".join(said))]}
+
+    expert = chain(State, think, checkpointer=True)
+    handler = handler_of(chain(MessagesState, consult))
+    async with answering(turns, handler):
+        await ask(turns, "a")
+        await turns.send("c", "b")
+        await is_cut.wait()
+    async with answering(turns, handler):
+        await latest(turns, status="completed", text="bx3! by3!")
+        assert (await ask(turns, "c"))["text"] == "cx5! cy5!"
+
+
+async def test_a_reply_that_does_not_fit_its_schema_is_asked_for_again(turns: Turns) -> None:
+    def node(_: Any) -> Any:
+        return {"messages": [AIMessage(f"{interrupt('count?', response_schema=int)} {interrupt('size?')}")]}
+
+    async with answering(turns, handler_of(chain(MessagesState, chain(MessagesState, node)))):
+        turn = await ask(turns, "hello", "waiting")
+        for value, prompt in (("many", "count?"), ([], "count?"), (3, "size?")):
+            assert (turn := await reply(turns, turn, value, "waiting"))["wait"]["prompt"] == prompt
+        assert (await reply(turns, turn, "M"))["text"] == "3 M"
+
+
+async def test_a_private_model_s_text_keeps_its_place_in_the_answer(turns: Turns) -> None:
+    graph = chain(MessagesState, create_agent(Model(prompts=[])), lambda _: {"messages": [AIMessage("Bye.")]})
+    async with answering(turns, handler_of(graph)):
+        assert (await ask(turns, "hello"))["text"] == "re hello\n\nBye."
+
+
+async def test_a_private_draft_is_shown_to_whoever_is_asked_about_it(turns: Turns) -> None:
+    graph = chain(MessagesState, create_agent(Model(prompts=[])), lambda _: interrupt("Good?") and None)
+    async with answering(turns, handler_of(graph)):
+        assert (turn := await ask(turns, "hello", "waiting"))["text"] == "re hello"
+        assert (await reply(turns, turn, True))["text"] == "re hello"
+
+
+async def test_a_call_that_was_made_outlasts_its_removal_from_the_state(turns: Turns) -> None:
+    def forget(state: MessagesState) -> Any:
+        return {"messages": [RemoveMessage(it.id or "") for it in state["messages"][:-1]]}
+
+    async with answering(turns, handler_of(chain(MessagesState, Shop().graph, forget))):
+        turn = await ask(turns, "do look")
+    assert [it["type"] for it in turn["parts"] if "id" in it] == ["tool_call", "tool_result"]
+
+
+async def test_an_image_in_an_answer_reaches_readers(turns: Turns) -> None:
+    async with answering(
+        turns, handler_of(chain(MessagesState, lambda _: {"messages": [AIMessage([BLOCK])]}))
+    ):
+        assert {"type": "media", "content": [IMAGE]} in (await ask(turns, "Draw it"))["parts"]
+
+
+class ModelRateLimitError(Exception):
+    """LangChain's own class has no status."""
+
+
+class ClientError(Exception):
+    """As botocore's."""
+
+    def __init__(self) -> None:
+        self.response = {"ResponseMetadata": {"HTTPStatusCode": 429, "HTTPHeaders": {"retry-after": "0"}}}
+
+
+@pytest.mark.parametrize("kind", [ModelRateLimitError, ClientError])
+async def test_a_provider_s_own_429_postpones_the_turn(turns: Turns, kind: type[Exception]) -> None:
+    async def limit(_: Any) -> None:
+        raise ValueError from kind()
+
+    async def answer(turn: Turn) -> AsyncIterator[Any]:
+        shop.model.hook = limit if turn.attempt == 1 else None
+        async for part in shop.handler(turn):
+            yield part
+
+    shop = Shop()
+    async with answering(turns, answer):
+        assert (await ask(turns, "hello"))["attempt"] == 2
