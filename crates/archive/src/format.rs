@@ -32,8 +32,7 @@ use runnel_model::channel::Key;
 use runnel_model::ids::TopicId;
 use runnel_model::summary::Summary;
 use runnel_proto::Position;
-use runnel_proto::name::TURNS_INDEX;
-use runnel_proto::wire::{Cluster, Topic};
+use runnel_proto::wire::Cluster;
 
 /// How many of a shard's damaged messages the manifest names.
 const DAMAGED_NAMED: usize = 10;
@@ -163,7 +162,7 @@ pub struct DamagedMessage {
 }
 
 /// Where some compressed and encrypted bytes lie.
-#[derive(Clone, Copy, PartialEq, Message)]
+#[derive(Clone, Copy, PartialEq, Eq, Hash, Message)]
 pub struct Blob {
     /// A place in [`ShardManifest::files`].
     #[prost(uint32, tag = "1")]
@@ -245,7 +244,7 @@ pub struct Plan {
     /// Formats 6 and 7 left out the channels that these backups lack. Such a plan is refused.
     #[prost(string, repeated, tag = "5")]
     pub later_backups: Vec<String>,
-    /// A message whose extent is damaged is restored as a tombstone.
+    /// The operator has accepted the loss of `lost_blocks` and `lost_extents`. Any other damage fails a restore.
     #[prost(bool, tag = "6")]
     pub accepts_loss: bool,
     /// Damaged blocks, whose channels every node leaves out.
@@ -260,6 +259,9 @@ pub struct Plan {
     /// The backups of the erasures whose names were unknown, and whose channels the operator has let return.
     #[prost(string, repeated, tag = "10")]
     pub undone_erasures: Vec<String>,
+    /// Damaged extents, whose messages are restored as tombstones.
+    #[prost(message, repeated, tag = "11")]
+    pub lost_extents: Vec<Blob>,
 }
 
 /// What an operator has had erased from some backups.
@@ -305,35 +307,9 @@ pub struct Salvage {
     /// The cluster's version when this was written.
     #[prost(uint64, tag = "3")]
     pub version: u64,
-    /// This was written after the salvage, and not before it.
+    /// This was written after the salvage, or once it was known not to have been ordered.
     #[prost(bool, tag = "4")]
     pub is_finished: bool,
-}
-
-impl Names {
-    /// Whether they include the channel with this name in one of the cluster's topics.
-    ///
-    /// A conversation's answers are also in a topic of outputs, and its name is in its folder's index. Both go with it. The next
-    /// list of that folder builds a new index from the conversations that are left.
-    pub fn include(&self, cluster: &Cluster, topic: &Topic, name: &[u8]) -> bool {
-        let is_below =
-            |channel: &String| matches!(name.strip_prefix(channel.as_bytes()), Some([] | [b'/', ..]));
-        let indexed_folder = name.strip_suffix(TURNS_INDEX.as_bytes()).filter(|_| topic.holds_turns);
-        let is_indexed =
-            |named: &String| named.rsplit_once('/').is_some_and(|it| Some(it.0.as_bytes()) == indexed_folder);
-        let is_named = self.prefixes.iter().any(|it| name.starts_with(it.as_bytes()))
-            || self.channels.iter().any(is_below)
-            || self.prefixes.iter().chain(&self.channels).any(is_indexed);
-        let has_outputs_of = |named: &str| {
-            topic.holds_turns
-                && topic.name.strip_suffix(".output") == Some(named)
-                && cluster.is_named_for_outputs(&topic.name)
-        };
-        match self.topics.iter().any(|it| *it == topic.name || has_outputs_of(it)) {
-            true => is_named || self.prefixes.is_empty() && self.channels.is_empty(),
-            false => is_named && self.topics.is_empty(),
-        }
-    }
 }
 
 /// What tells an archive from its copies.
@@ -443,24 +419,6 @@ impl Plan {
 #[cfg(test)]
 mod tests {
     use super::*;
-
-    #[test]
-    fn names_include_only_what_they_name() {
-        let included = |prefixes: &[&str], channels: &[&str], topics: &[&str]| {
-            let [prefixes, channels, topics] =
-                [prefixes, channels, topics].map(|words| words.iter().map(|it| it.to_string()).collect());
-            let names = Names { prefixes, channels, topics };
-            [("a", "ada"), ("a", "ada/1"), ("a", "adam"), ("b", "ada")].map(|(topic, name)| {
-                let topic = Topic { name: topic.into(), ..Topic::default() };
-                names.include(&Cluster::default(), &topic, name.as_bytes())
-            })
-        };
-        assert_eq!(included(&[], &[], &[]), [false; 4]);
-        assert_eq!(included(&["ada/"], &[], &[]), [false, true, false, false]);
-        assert_eq!(included(&[], &["ada"], &[]), [true, true, false, true]);
-        assert_eq!(included(&[], &["ada"], &["b"]), [false, false, false, true]);
-        assert_eq!(included(&[], &[], &["a"]), [true, true, true, false]);
-    }
 
     #[test]
     fn a_file_that_two_shards_use_counts_for_no_more_than_its_size() {

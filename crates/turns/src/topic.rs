@@ -9,11 +9,12 @@ use runnel_client_core::{Channel, Failure, Operation, Outcome};
 use runnel_proto::limits::{MAX_MESSAGE_BYTES, MAX_NAME_BYTES};
 use runnel_proto::name::{DEFAULT, MAX_CONVERSATION_BYTES, TURNS_INDEX};
 use runnel_proto::wire::{Cluster, TopicChange};
-use runnel_proto::{Code, NEVER, Position};
+use runnel_proto::{Code, NEVER};
 use serde::Deserialize;
 
 use crate::conversation::Shared;
 use crate::conversation::memory::Memory;
+use crate::feed::follower::Progress;
 use crate::io::{Io, refused, unless};
 use crate::server::draft::Draft;
 use crate::server::metrics::Metrics;
@@ -38,8 +39,8 @@ pub struct Registry {
     pub keep: BTreeMap<String, Option<u64>>,
     /// The outboxes that are being emptied, by topic and number, and whether each has got more since it was last read.
     pub outboxes: BTreeMap<(String, u64), bool>,
-    /// By a feed's channel and group, how far a follower has given events that it has not committed.
-    pub followed: BTreeMap<(String, String, String), Position>,
+    /// By topic and group, what a follower whose call has ended still owes.
+    pub followers: BTreeMap<(String, String), Progress>,
     /// By topic.
     metrics: BTreeMap<String, Metrics>,
 }
@@ -177,21 +178,29 @@ impl Topic {
                 })?;
             }
         }
-        join(self.mark(&cluster, &self.name), self.mark(&cluster, &self.outputs)).await;
-        Ok(())
+        let (conversations, outputs) =
+            join(self.mark(&cluster, &self.name), self.mark(&cluster, &self.outputs)).await;
+        conversations.and(outputs)
     }
 
-    /// Has the broker refuse the changes that would destroy conversations. A token that cannot answer turns leaves this
-    /// to the servers that do.
-    async fn mark(&self, cluster: &Cluster, name: &str) {
+    /// Has the broker keep private records from readers, and refuse the changes that would destroy conversations.
+    async fn mark(&self, cluster: &Cluster, name: &str) -> Outcome<()> {
         let change = TopicChange { holds_turns: Some(true), ..change_of(name) };
         if cluster.topic(name.as_bytes()).is_some_and(|topic| !topic.holds_turns)
-            && let Err(failure) = unless(&[Code::Forbidden], self.io.call(Operation::SetTopic(change)).await)
+            && let Err(failure) = self.io.call(Operation::SetTopic(change)).await
         {
+            if failure.code() == Code::Forbidden {
+                let why = format!(
+                    "the topic {name} is not marked as one of turns, and that needs `admin`; run `runnel topic set {name} \
+                     --holds-turns true`"
+                );
+                return Err(refused(Code::Forbidden, why));
+            }
             tracing::warn!(
                 "could not mark the topic {name:?} as one of turns; the next start will: {failure}"
             );
         }
+        Ok(())
     }
 }
 

@@ -271,6 +271,11 @@ export class Commands extends Writer {
     this.putU64(1, writer);
     this.putF64(9, interval);
   }
+  nameTask(task: number, isStretch: boolean): void {
+    this.begin(47, 10);
+    this.putU64(1, task);
+    this.putBool(9, isStretch);
+  }
 }
 
 /** Bytes are views of the core's memory, which last only until the handler returns. */

@@ -122,6 +122,7 @@ impl Leading<'_> {
     fn death_counted(&mut self, subject: Subject) {
         let (Parts { departures, bindings, pools, holds, .. }, cx) = (&mut *self.parts, &mut self.cx);
         cx.local.counters.abandoned_loans += 1;
+        cx.timers.arm(Timer::Verdicts);
         departures.note_verdict(&cx.state.summary.verdicts);
         if let Some(verdict) = cx.state.summary.verdicts.last() {
             let job = Job::new(cx.state.table.key(subject.slot), GroupId(verdict.group), verdict.message);
@@ -316,12 +317,15 @@ impl Leading<'_> {
         if append.terms.form.closed || append.effects.is_some() {
             self.changed(subject, None);
         }
+        // It may have added a producer.
+        self.parts.holds.recharge_all_on(subject.slot, &mut self.cx);
     }
 
     /// A channel has been changed by something other than a send.
     fn changed(&mut self, subject: Subject, loan_end: Option<Code>) {
         self.parts.follows.changed(subject.slot, subject.record, &self.cx);
         self.parts.holds.changed(subject, loan_end, &mut self.cx);
+        self.parts.holds.recharge_all_on(subject.slot, &mut self.cx);
     }
 
     /// A group has committed, which ends its loan or renews it, if it has one.
