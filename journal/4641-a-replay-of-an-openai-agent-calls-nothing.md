@@ -21,3 +21,5 @@ A run in a hook is only billed: hooks often leave tasks running, and those could
 |---|---|---|---|
 | 10 | 5.3 and 4.4, 4.5 and 5.8 | 15 and 14, 19 and 17 | 6.6 and 7.8, 7.5 and 5.6 |
 | 5,000 | 221 and 218, 336 and 302 | 1,027 and 1,231, 1,282 and 1,153 | 536 and 681, 648 and 614 |
+
+Watching the context adds 0.15 ms to a step for a small one, and 110 to 230 ms for one that holds 50,000 values in dicts or lists.

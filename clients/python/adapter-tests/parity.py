@@ -301,7 +301,7 @@ def _check_stopped(run: _Conversation, alone: World) -> None:
     assert len(names) == len(set(names)) and set(names) <= {name for name, _ in alone.effects}
     prompt = run.world.prompts[-1]
     calls = {it["id"]: it["function"]["name"] for message in prompt for it in message.get("tool_calls", [])}
-    results = {it["tool_call_id"]: it["content"] for it in prompt if it["role"] == "tool"}
+    results = {it["tool_call_id"]: it.get("content", "") for it in prompt if it["role"] == "tool"}
     assert calls.keys() == results.keys()
     # A thinking model refuses a call of its own that comes back without its reasoning.
     for message in (it for it in prompt if "tool_calls" in it):

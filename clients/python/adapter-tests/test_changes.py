@@ -13,8 +13,10 @@ from collections import defaultdict, deque
 from collections.abc import Callable
 from typing import Any, NamedTuple
 
+import agents
+import pydantic_ai
 import pytest
-from pydantic import BaseModel, PrivateAttr
+from pydantic import BaseModel, PrivateAttr, SecretStr
 
 from runnel.adapters import _values
 from runnel.adapters._changes import Changes
@@ -111,3 +113,23 @@ def test_a_change_that_would_not_come_back_is_refused() -> None:
     result = stored(changes_of(context), lambda: context.queue.append(1))
     with pytest.raises(_values.Unstorable, match="queue has changed"):
         changes_of(Context()).restore([result])
+
+
+def test_a_shared_object_s_change_that_cannot_be_stored_fails_nothing_in_its_process() -> None:
+    locks: dict[str, Any] = {}
+    result = stored(changes_of({"locks": locks}), lambda: locks.update(ada=threading.Lock()))
+    changes_of({"locks": locks}).restore([result])
+    with pytest.raises(_values.Unstorable, match=r"locks\.ada has changed"):
+        changes_of({"locks": {}}).restore([result])
+
+
+def test_agents_secrets_and_cycles_are_not_stored() -> None:
+    context: dict[str, Any] = {"agents": [agents.Agent("one"), pydantic_ai.Agent()], "cycle": [], "deep": {}}
+    context["cycle"].append(context)
+    for _ in range(2000):
+        context["deep"] = {"next": context["deep"]}
+    assert (
+        stored(changes_of(context), lambda: [vars(it).update(cache=object()) for it in context["agents"]])
+        == {}
+    )
+    assert "hunter2" not in str(stored(changes_of(context), lambda: context.update(key=SecretStr("hunter2"))))

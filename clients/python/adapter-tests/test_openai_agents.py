@@ -588,12 +588,13 @@ async def test_a_change_that_cannot_be_stored_fails_the_turn_before_the_next_too
         ctx.context["held"] = threading.Lock()
 
     shop = Shop(needs_approval=True)
-    agent = shop.agent.clone(tools=[*shop.agent.tools, lock])
-    model.script = [[call("1", "lock")], [call("2", "refund", order=7)]]
+    agent = shop.agent.clone(tools=[*shop.agent.tools, lock, function_tool(lambda: 0, name_override="pay")])
+    model.script = [[call("1", "lock")], [call("2", "pay")], [call("3", "refund", order=7)]]
     async with answering(turns, lambda turn: run(agent, turn, context={})):
         await turns.send("c", "Refund it")
         await decide(turns, 7, True)
-        await latest(turns, status="failed")
+        turn = await latest(turns, status="failed")
+    assert [it["name"] for it in turn["parts"] if "name" in it] == ["lock", "pay"]
     assert not shop.refunds and "held has changed, and a lock can't be stored" in caplog.text
 
 

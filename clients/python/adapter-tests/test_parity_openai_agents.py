@@ -180,6 +180,16 @@ def a_context_that_a_tool_changes(world: World) -> Program:
 
 
 @PROGRAMS.append
+def calls_that_change_the_context_side_by_side(world: World) -> Program:
+    agent, script = then_refund(
+        world, tool(world, "pick", lambda cart: setattr(cart, "card", "the new card"))
+    )
+    agent.tools.append(tool(world, "add", lambda cart: cart.items.append(Customer(card="gift"))))
+    script["main"][0].append(Call("add"))
+    return program(agent, script, context=Cart)
+
+
+@PROGRAMS.append
 def a_tool_that_raises(world: World) -> Program:
     return program(*then_refund(world, tool(world, "look", lambda context: context["order"])))
 

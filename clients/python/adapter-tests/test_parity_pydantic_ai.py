@@ -156,6 +156,17 @@ def dependencies_that_a_tool_changes(world: World) -> Program:
 
 
 @PROGRAMS.append
+def calls_that_change_the_dependencies_side_by_side(world: World) -> Program:
+    tools = [
+        tool(world, "pick", lambda cart: setattr(cart, "card", "the new card")),
+        tool(world, "add", lambda cart: cart.items.append(Customer(card="gift"))),
+        tool(world, "refund", lambda cart: f"Refunded to {cart}."),
+    ]
+    script: Script = {"main": [[Call("pick"), Call("add")], [Call("refund")], ["It is done."]]}
+    return program(agent_of(world, tools=tools), script, deps=Cart)
+
+
+@PROGRAMS.append
 def a_model_that_needs_its_reasoning(world: World) -> Program:
     agent, script = then_refund(world, tool(world, "look"))
     script["main"][0].insert(0, Reasoning("I must look."))

@@ -21,6 +21,11 @@ Json = dict[str, Any]
 # With an object's `id`, this tells whether a replay has the very object that the step has changed.
 _PROCESS = uuid.uuid4().hex
 _ABSENT = object()
+_ATOMS = {type(None), bool, int, float, str}
+# What lies deeper is one value.
+_MAX_DEPTH = 32
+# A step may have about 1 MiB, most of which is for the tool's result.
+_MAX_BYTES = 224 << 10
 
 
 class Changes:
@@ -34,27 +39,23 @@ class Changes:
 
         They have `lost` if a change can't be stored.
         """
-        before = _Snapshot.of(self._context, is_root=True)
+        before = _snapshot(self._context, ())
 
         def end() -> Json:
             # Steps that run side by side are stored in the order of their ends.
             order = len(self._turn.steps) + len(self._turn._storing)
-            try:
-                changes = [*_differences(before, _Snapshot.of(self._context, is_root=True), None, [])]
-            except _values.Unstorable as error:
-                return {"lost": str(error)}
+            changes = [*_differences(before, _snapshot(self._context, ()), None, [])]
+            if len(json.dumps(changes)) > _MAX_BYTES:
+                changes = [_as_lost(changes[0], "the step's changes are too large to be stored")]
             self._applied |= {json.dumps(it["path"]): order for it in changes}
-            return {"changes": changes, "order": order} if changes else {}
+            lost = {"lost": True} if any("lost" in it for it in changes) else {}
+            return {"changes": changes, "order": order} | lost if changes else {}
 
         return end
 
     def restore(self, results: Iterable[Json]) -> None:
         """Takes stored results of steps. It does not matter how often it is given one."""
         for result in sorted(results, key=lambda it: it.get("order", 0)):
-            if "lost" in result:
-                raise _values.Unstorable(
-                    f"the run can't go on with the context that it had: {result['lost']}"
-                )
             for change in result.get("changes", []):
                 if self._applied.get(path := json.dumps(change["path"]), -1) < result["order"]:
                     self._apply(change, is_first=path not in self._applied, order=result["order"])
@@ -70,6 +71,9 @@ class Changes:
         if is_first and is_same_object and change["before"] != _digest(current):
             # It is shared between attempts, so it has the change, and perhaps those of other turns.
             return
+        if "lost" in change:
+            place = ".".join(map(str, path)) or "it"
+            raise _values.Unstorable(f"the run lacks its context: {place} has changed, and {change['lost']}")
         self._applied[json.dumps(change["path"])] = order
         value = _values.decode(change["value"]) if "value" in change else _ABSENT
         if type(current) is type(value) is list:
@@ -83,39 +87,46 @@ class Changes:
             owner.pop(path[-1]) if isinstance(owner, dict) else object.__delattr__(owner, path[-1])
 
 
-@dataclass(frozen=True)
+@dataclass(slots=True)
 class _Snapshot:
     value: Any
-    # A dict's or an object's members. Any other value has a digest.
-    members: dict[Any, _Snapshot] | None
+    # A dict's or an object's members, of which an atom is its own snapshot. Any other value has a digest.
+    members: dict[Any, Any] | None
     digest: str | None
 
-    @staticmethod
-    def of(value: Any, around: tuple[int, ...] = (), is_root: bool = False) -> _Snapshot:
-        members = None if id(value) in around else _members_of(value)
-        is_data = is_root or isinstance(value, dict) or _values.is_record(value)
-        if members is None or not (is_data or _values.fingerprint(value)[0] == "object"):
-            return _Snapshot(value, None, _digest(value))
-        around = (*around, id(value))
-        return _Snapshot(value, {key: _Snapshot.of(it, around) for key, it in members.items()}, None)
 
-
-_MISSING = _Snapshot(_ABSENT, None, "absent")
+def _snapshot(value: Any, around: tuple[int, ...]) -> _Snapshot:
+    members = None if id(value) in around or len(around) > _MAX_DEPTH else _members_of(value)
+    is_data = not around or isinstance(value, dict) or _values.is_record(value)
+    if members is None or not (is_data or _values.fingerprint(value)[0] == "object"):
+        return _Snapshot(value, None, _digest(value))
+    around = (*around, id(value))
+    # Another thread may be changing it.
+    items = list(members.items())
+    return _Snapshot(
+        value, {key: it if type(it) in _ATOMS else _snapshot(it, around) for key, it in items}, None
+    )
 
 
 def _differences(before: _Snapshot, after: _Snapshot, owner: Any, path: list[Any]) -> Iterator[Json]:
     if before.value is after.value and before.members is not None and after.members is not None:
         for key in before.members | after.members:
-            old, new = before.members.get(key, _MISSING), after.members.get(key, _MISSING)
-            yield from _differences(old, new, after.value, [*path, key])
+            pair = before.members.get(key, _ABSENT), after.members.get(key, _ABSENT)
+            if pair[0] is not pair[1]:
+                old, new = (it if type(it) is _Snapshot else _Snapshot(it, None, _digest(it)) for it in pair)
+                yield from _differences(old, new, after.value, [*path, key])
     elif before.digest != after.digest or after.digest is None:
+        change: Json = {"path": [], "object": _identity(owner, after.value)}
+        change["before"] = before.digest or _digest(before.value)
         try:
-            value = {} if after is _MISSING else {"value": _values.encode(after.value)}
-            keys = [*map(_values.encode, path)]
+            change["path"] = [*map(_values.encode, path)]
+            yield change if after.value is _ABSENT else change | {"value": _values.encode(after.value)}
         except _values.Unstorable as error:
-            raise _values.Unstorable(f"{'.'.join(map(str, path))} has changed, and {error}") from None
-        place = {"path": keys, "object": _identity(owner, after.value)}
-        yield place | {"before": before.digest or _digest(before.value)} | value
+            yield _as_lost(change, str(error))
+
+
+def _as_lost(change: Json, why: str) -> Json:
+    return {name: it for name, it in change.items() if name != "value"} | {"lost": why}
 
 
 def _members_of(value: Any) -> dict[Any, Any] | None:

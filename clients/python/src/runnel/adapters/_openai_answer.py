@@ -102,6 +102,10 @@ class Answer:
         for id in self._open_calls:
             if self._steps.has_begun(id):
                 yield from self._messages.add(_parts.tool_result(id, _parts.CUT_SHORT))
+        # A replay may fail before it has come to the last calls of an earlier attempt.
+        for call in self._steps.calls_made_after(self._responses):
+            yield from self._messages.add(_parts.tool_call(call["call_id"], call["name"], call["arguments"]))
+            yield from self._messages.add(_parts.tool_result(call["call_id"], _parts.CUT_SHORT))
 
     def _take_raw(self, event: Any) -> Iterator[Part]:
         id = getattr(event, "item_id", None)

@@ -98,7 +98,12 @@ class Steps:
         return (name := self._response_name(number)), self._turn.steps[name]
 
     def has_begun(self, call_id: str) -> bool:
-        return call_id in self._begun
+        return call_id in self._begun or self._name_for("tool", call_id) in self._turn.steps
+
+    def calls_made_after(self, number: int) -> Iterator[Json]:
+        """Those of the stored responses that follow one."""
+        while self._response_name(number := number + 1) in self._turn.steps:
+            yield from (it for it in self._stored_calls(number) if self.has_begun(it["call_id"]))
 
     def media_of(self, output: Any) -> Any:
         return self._media.get(str(output))

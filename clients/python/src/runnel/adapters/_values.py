@@ -21,14 +21,19 @@ from typing import Any
 
 from pydantic import BaseModel, TypeAdapter
 
-from ..turns import Turn
-
 Tree = Any
 
 _COLLECTIONS: dict[str, type] = {it.__name__: it for it in (list, tuple, set, frozenset)}
 _DATES = (datetime.datetime, datetime.date, datetime.time, datetime.timedelta)
 _SCALARS: dict[type, TypeAdapter[Any]] = {it: TypeAdapter(it) for it in (*_DATES, decimal.Decimal, uuid.UUID)}
 _SCALARS[type(pathlib.Path())] = TypeAdapter(pathlib.Path)
+# The classes, by their packages and names, whose objects look like data. Secrets are not to be stored.
+_RESOURCES = {
+    ("runnel", "Turn"),
+    ("pydantic", "_SecretBase"),
+    *(("agents", it) for it in ("AgentBase", "FunctionTool", "Model", "RunConfig", "RunContextWrapper")),
+    *(("pydantic_ai", it) for it in ("AbstractAgent", "AbstractToolset", "Model", "RunContext", "Tool")),
+}
 # The slots in which a Pydantic model keeps what is no field.
 _MODEL_SLOTS = ("__pydantic_fields_set__", "__pydantic_extra__", "__pydantic_private__")
 
@@ -38,12 +43,19 @@ class Unstorable(TypeError):
 
 
 def encode(value: Any) -> Tree:
-    return _tree(value, (), _importable_name, _refuse)
+    try:
+        return _tree(value, (), _importable_name, _refuse)
+    except RuntimeError as error:
+        # It is nested too deeply, or another thread is changing it.
+        raise Unstorable(str(error)) from None
 
 
 def fingerprint(value: Any) -> Tree:
     """Differs once the value has changed. A resource, such as a connection, counts by its identity."""
-    return _tree(value, (), _name, lambda it: ["resource", id(it)])
+    try:
+        return _tree(value, (), _name, lambda it: ["resource", id(it)])
+    except RuntimeError:
+        return ["resource", id(value)]
 
 
 def attributes_of(value: Any) -> dict[str, Any] | None:
@@ -51,12 +63,16 @@ def attributes_of(value: Any) -> dict[str, Any] | None:
     kind = type(value)
     if kind is types.SimpleNamespace:
         return dict(vars(value))
+    if kind.__module__ == "builtins":
+        return None
+    if any((it.__module__.partition(".")[0], it.__name__) in _RESOURCES for it in kind.__mro__):
+        return None
     if isinstance(value, BaseModel):
         return vars(value) | {name: getattr(value, name, None) for name in _MODEL_SLOTS}
     bases = [it for it in kind.__mro__[:-1] if it.__module__ not in ("abc", "typing")]
     is_foreign = any(it.__module__.partition(".")[0] in sys.stdlib_module_names for it in bases)
     make: object = kind.__new__
-    if not bases or is_foreign or make is not object.__new__ or isinstance(value, Turn):
+    if not bases or is_foreign or make is not object.__new__:
         return None
     members = (it for base in bases for it in vars(base).values())
     slots = [it.__name__ for it in members if isinstance(it, types.MemberDescriptorType)]
@@ -72,6 +88,8 @@ def _tree(
     value: Any, around: tuple[int, ...], name: Callable[[type], list[str]], other: Callable[[Any], Tree]
 ) -> Tree:
     def inner(it: Any, other: Callable[[Any], Tree] = other) -> Tree:
+        if it is None or type(it) is str:
+            return it
         return _tree(it, (*around, id(value)), name, other)
 
     kind = type(value)
