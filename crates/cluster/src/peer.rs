@@ -681,6 +681,9 @@ pub struct Lead {
     /// How much of that is committed.
     #[prost(uint64, tag = "3")]
     pub commit: u64,
+    /// How far the shard has committed, if the receiver may lack some of that. It only tells the receiver how far behind it is.
+    #[prost(uint64, tag = "6")]
+    pub committed_beyond: u64,
     /// Every member has the entries up to here.
     #[prost(uint64, tag = "4")]
     pub everywhere: u64,

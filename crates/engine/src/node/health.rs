@@ -77,7 +77,7 @@ impl Node {
 
     /// How many of its voters are seconds behind their leaders.
     pub(super) fn lagging_voters(&self) -> usize {
-        let lags = |it: &&Shard| it.is_rebuilt() && it.route().leader != 0 && it.is_returning(self.now);
+        let lags = |it: &&Shard| it.is_rebuilt() && it.trails_its_leader(self.now);
         self.workers.shards().filter(lags).count()
     }
 

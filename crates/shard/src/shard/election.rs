@@ -330,11 +330,10 @@ impl Shard {
         self.followers.without_replica.remove(&from);
         match report.lead {
             Some(lead) if report.term >= term && replica.node() == from => {
-                // Entries that are not committed yet are no backlog of this replica's.
-                let applied = self.state.summary.index;
-                let reached =
-                    if applied < self.consensus.committed() { applied } else { self.consensus.last_index() };
-                self.apply_lag.check_distance(&report, reached, self.followers.majority_at(), cx.now);
+                let (applied, led_at) = (self.state.summary.index, self.followers.majority_at());
+                let committed = lead.commit.max(lead.committed_beyond);
+                self.log_distance.observe(committed, self.consensus.last_index(), led_at, cx.now);
+                self.apply_distance.observe(committed, applied, led_at, cx.now);
                 self.apply_lag.observe(&report, applied, cx.now);
                 let in_copy = if report.is_whole() { lead.commit } else { 0 };
                 self.see_copy(replica, in_copy);

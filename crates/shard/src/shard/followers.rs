@@ -230,6 +230,8 @@ impl Shard {
                 let base = self.consensus.log().base();
                 (lead.to, lead.matched, lead.commit) =
                     (id.0, matched, matched.min(self.consensus.committed()));
+                lead.committed_beyond =
+                    Some(self.consensus.committed()).filter(|&it| it > matched).unwrap_or(0);
                 lead.starts_after = if next <= base { base } else { 0 };
                 let heard = self.followers.heard.get(&node).filter(|heard| heard.replica == id);
                 let last_index = heard.map(|heard| heard.last_index.max(matched));

@@ -12,7 +12,7 @@ use runnel_model::time::Instant;
 /// An entry can take one heartbeat to reach the follower of a thrifty leader, and another to be known as committed.
 const ALLOWANCE: Duration = HEARTBEAT.saturating_mul(3);
 
-/// A replica that is further behind than this is catching up. One that has returned also hears of any leader within this time.
+/// A replica that has returned has caught up once it is no further behind than this. It also hears of any leader within this time.
 const RETURN_ALLOWANCE: Duration = Duration::from_secs(3);
 
 #[derive(Default)]
@@ -20,29 +20,13 @@ pub struct ApplyLag {
     /// The leader's last index in one of its heartbeats. It is replaced once the follower has applied that far.
     target_index: u64,
     target_due_at: Instant,
-    /// When a leader's heartbeat last came.
-    heard_at: Instant,
     /// Whether the follower reached the previous target late.
     was_late: bool,
-    /// When the node began to serve again or was found far behind, until the replica has caught up with a leader.
+    /// When the node began to serve again, until the replica has caught up with a leader.
     returned_at: Option<Instant>,
 }
 
 impl ApplyLag {
-    /// Notices that the replica has fallen far behind, whatever the reason. Call it before [`ApplyLag::observe`].
-    ///
-    /// It has all that it can have up to `reached`, and last led a majority at `led_at`.
-    pub fn check_distance(&mut self, leader: &Report, reached: u64, led_at: Instant, now: Instant) {
-        let is_overdue = now > self.target_due_at.max(led_at + ALLOWANCE) + RETURN_ALLOWANCE;
-        // After a silence, the target says nothing of what the leader has logged meanwhile.
-        let was_silent = now > self.heard_at.max(led_at) + RETURN_ALLOWANCE;
-        let owed = if was_silent { leader.last_index } else { self.target_index.min(leader.last_index) };
-        if is_overdue && reached < owed {
-            self.returned_at = Some(now);
-        }
-        self.heard_at = now;
-    }
-
     /// Takes a heartbeat from the leader.
     pub fn observe(&mut self, leader: &Report, applied_index: u64, now: Instant) {
         // A new leader's log may be shorter than the old one's.
@@ -63,7 +47,7 @@ impl ApplyLag {
         self.returned_at = at;
     }
 
-    /// Whether the replica has yet to catch up on what it has missed, and may have a leader to do that from.
+    /// Whether the replica has yet to catch up on what it missed while its node was down, and may have a leader to do that from.
     pub fn is_returning(&self, has_leader: bool, now: Instant) -> bool {
         self.returned_at.is_some_and(|at| has_leader || now < at + RETURN_ALLOWANCE)
     }

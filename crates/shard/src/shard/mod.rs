@@ -5,6 +5,7 @@
 
 mod catch_up_pace;
 mod cut;
+mod distance;
 mod election;
 mod exchange;
 mod followers;
@@ -53,6 +54,7 @@ use crate::context::{Context, Load, NodeEvent, ReadContext};
 use crate::leader::{Lap, Leader, Leading, Progress, Watch};
 use crate::state::State;
 use cut::ApplyPause;
+use distance::Distance;
 use election::{ElectionTimer, PreVoteRequest};
 use followers::Followers;
 use lag::ApplyLag;
@@ -92,6 +94,9 @@ pub struct Shard {
     pre_vote_request: Option<PreVoteRequest>,
     leases: Leases,
     apply_lag: ApplyLag,
+    /// Whether its log, and what it has applied, are far behind what the shard has committed.
+    log_distance: Distance,
+    apply_distance: Distance,
     apply_pause: ApplyPause,
     /// Committed entries wait for a turn at the memory for unsaved changes.
     awaits_memory: bool,
@@ -142,6 +147,8 @@ impl Shard {
             pre_vote_request: None,
             leases: Leases::new(cx.now),
             apply_lag: ApplyLag::default(),
+            log_distance: Distance::default(),
+            apply_distance: Distance::default(),
             apply_pause: ApplyPause::default(),
             awaits_memory: false,
             followers: Followers::default(),
@@ -315,6 +322,7 @@ impl Shard {
             cx.local.counters.elections += u64::from(!self.election_timer.won());
             tracing::debug!(shard = self.shard.0, term, "leading");
             self.apply_lag.set_returned_at(None);
+            (self.log_distance, self.apply_distance) = Default::default();
             // The answers bring the lease. Entries are also read back only for a follower that has been heard from.
             self.member_nodes().for_each(|node| cx.out.emit(NodeEvent::ProbeWanted(node)));
         }
@@ -517,9 +525,16 @@ impl Shard {
         self.apply_lag.set_returned_at(Some(now));
     }
 
-    /// Whether the replica has yet to catch up on those entries, or has fallen seconds behind for another reason.
+    /// Whether the replica has yet to catch up on those entries, or its log lacks what was committed seconds ago. A majority
+    /// has that, so no load makes it true of most of a shard's replicas.
     pub fn is_returning(&self, now: Instant) -> bool {
-        self.apply_lag.is_returning(self.election_timer.has_leader(), now)
+        let has_leader = self.election_timer.has_leader();
+        self.apply_lag.is_returning(has_leader, now) || has_leader && self.log_distance.is_far()
+    }
+
+    /// Whether the replica follows a leader, and is returning or seconds behind in applying. All followers can be so at once.
+    pub fn trails_its_leader(&self, now: Instant) -> bool {
+        self.election_timer.has_leader() && (self.is_returning(now) || self.apply_distance.is_far())
     }
 
     pub fn is_syncing(&self) -> bool {

@@ -193,3 +193,19 @@ fn a_voter_that_returns_while_it_is_being_replaced_is_not_ready_while_it_is_behi
         assert!(is_leaving(world) && applied(late) + 20 >= applied(nodes[0]));
     });
 }
+
+#[test]
+fn followers_that_only_apply_late_are_catching_up_and_stay_ready() {
+    play_so_often(2, with_short_memory, |world, client| {
+        // The leader keeps the record of a held channel, and its followers drop it.
+        world.attached(client);
+        await_eviction(world, B);
+        await_eviction(world, C);
+        [B, C].into_iter().for_each(|node| world.hang_reads(node));
+        world.sent(client);
+        world.run_for(seconds(5));
+        for status in [B, C].map(|node| world.status(node).unwrap()) {
+            assert_eq!((status.state(), status.is_ready), (NodeState::CatchingUp, true));
+        }
+    });
+}
