@@ -928,3 +928,4 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [4660](4660-a-salvage-cut-a-session-off.md) After a salvage, the Claude store cut a running session off from its start.
 - [4513](4513-a-roll-deleted-a-pod-beside-an-evicted-one.md) A roll deleted a pod while another was being evicted.
 - [4514](4514-a-read-began-early-before-the-roll-call.md) A read began early just after its leader's clock was set.
+- [4661](4661-a-retried-node-failed-at-its-step.md) A retried node that repeated a step failed its turn.

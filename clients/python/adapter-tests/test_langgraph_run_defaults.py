@@ -12,6 +12,7 @@ from conftest import answering, latest
 from langchain.agents import create_agent
 from langchain.agents.middleware import wrap_model_call
 from langchain_core.messages import AIMessage
+from langgraph.config import get_config
 from langgraph.func import task
 from langgraph.graph import START, MessagesState, StateGraph
 from langgraph.types import RetryPolicy, interrupt
@@ -185,3 +186,20 @@ async def test_a_retried_task_gets_its_reply_again(turns: Turns) -> None:
     async with answering(turns, handler_of(chain(MessagesState, node))):
         await reply(turns, await reply(turns, await ask(turns, "hello", "waiting"), True, "waiting"), "7")
     assert got == [7, 7]
+
+
+async def test_a_retried_node_is_given_its_stored_step(turns: Turns) -> None:
+    tries, payments = [], []
+
+    async def pay(_: Any) -> Any:
+        await get_config()["configurable"]["turn"].step("pay", lambda: payments.append(None))
+        tries.append(None)
+        if len(tries) < 3:
+            raise ConnectionError
+        return {"messages": [AIMessage("paid")]}
+
+    graph = StateGraph(MessagesState).add_node(
+        pay, retry_policy=RetryPolicy(initial_interval=0, jitter=False)
+    )
+    async with answering(turns, handler_of(graph.add_edge(START, "pay").compile())):
+        assert ((await ask(turns, "hello"))["text"], len(payments)) == ("paid", 1)

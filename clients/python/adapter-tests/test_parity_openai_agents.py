@@ -16,6 +16,7 @@ from agents import (
     ToolGuardrailFunctionOutput,
     function_tool,
 )
+from agents.extensions.handoff_filters import remove_all_tools
 from agents.tool_context import ToolContext
 from openai import AsyncOpenAI
 from parity import FOLLOW_UP, QUESTION, SECRET, Answer, Call, Program, Reasoning, Script, World, compare
@@ -305,6 +306,16 @@ def a_handoff_to_a_subclass(world: World) -> Program:
 
     script: Script = {"main": [[Call("transfer_to_shop")]], "shop": [[], [Call("refund")], ["It is done."]]}
     return program(main(world, handoffs=[Shop()]), script)
+
+
+@PROGRAMS.append
+def a_structured_output_after_a_handoff_with_a_filter(world: World) -> Program:
+    tools = [tool(world, "refund", needs_approval=True)]
+    options: Any = {"model": model_of(world), "tools": tools, "output_guardrails": [no_cards]}
+    shop: Agent[Any] = Agent("shop", instructions="shop", output_type=Customer, **options)
+    handoff = agents.handoff(shop, input_filter=remove_all_tools)
+    script: Script = {"main": [[Call("transfer_to_shop")]], "shop": [[Call("refund")], ['{"card":"x"}']]}
+    return program(main(world, handoffs=[handoff]), script)
 
 
 @PROGRAMS.append

@@ -8,6 +8,7 @@ from collections.abc import AsyncIterator
 from functools import partial
 from typing import Any
 
+import pydantic
 import pydantic_ai
 import pytest
 from ag_ui import core
@@ -18,10 +19,11 @@ from pydantic_ai.capabilities import Instrumentation
 from pydantic_ai.messages import FilePart, ModelResponse
 from pydantic_ai.models import CompletedStreamedResponse
 from pydantic_ai.models.function import FunctionModel
+from pydantic_ai.ui import StateDeps
 from pydantic_ai.ui.ag_ui import AGUIAdapter
 
 from runnel.adapters import ag_ui
-from runnel.turns import Handler, Turns
+from runnel.turns import Handler, Turn, Turns
 
 MODEL = "openai-chat:stand-in"
 
@@ -106,3 +108,35 @@ async def test_a_generated_image_reaches_readers(turns: Turns) -> None:
         turn = await latest(turns, status="completed", text="Here it is.")
     image = {"type": "image", "source": {"type": "data", "value": "UE5H", "mimeType": "image/png"}}
     assert {"type": "media", "content": [image]} in turn["parts"]
+
+
+class Cart(pydantic.BaseModel):
+    items: list[str] = []
+
+
+async def test_shared_state_has_each_change_once_through_a_kill_and_an_approval(
+    turns: Turns, model: StandIn
+) -> None:
+    async def add(ctx: RunContext[StateDeps[Cart]], item: str) -> pydantic_ai.ToolReturn:
+        ctx.deps.state.items.append(item)
+        seen.append(list(ctx.deps.state.items))
+        return pydantic_ai.ToolReturn("Added.", metadata=[core.StateSnapshotEvent(snapshot=ctx.deps.state)])
+
+    def handler(turn: Turn) -> AsyncIterator[Any]:
+        return handler_of(agent, deps=StateDeps(Cart()))(turn)
+
+    seen: list[list[str]] = []
+    tools = [pydantic_ai.Tool(add), pydantic_ai.Tool(add, name="buy", requires_approval=True)]
+    agent = Agent(MODEL, tools=tools, output_type=[str, pydantic_ai.DeferredToolRequests])
+    model.script = [
+        [call("1", "add", item="tea")],
+        ["It is ", HANG],
+        [call("2", "buy", item="rice")],
+        ["Done."],
+    ]
+    model.script += [[call("3", "add", item="soap")], ["Done."]]
+    await kill_at_the_hang(turns, handler)
+    async with answering(turns, handler):
+        await turns.reply("c", (await latest(turns, status="waiting"))["id"], True)
+        await latest(turns, id=await turns.send("c", "More"), status="completed")
+    assert seen == [["tea"], ["tea", "rice"], ["tea", "rice", "soap"]]

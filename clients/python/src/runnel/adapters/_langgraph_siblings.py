@@ -20,6 +20,7 @@ from langgraph.errors import GraphBubbleUp
 from langgraph.pregel._retry import _should_retry_on, arun_with_retry
 from langgraph.types import RetryPolicy
 
+from ..turns import Turn
 from ..turns._attempt import log
 
 
@@ -29,6 +30,8 @@ class _Try:
     step: object
     # Set once the node has failed for good, or has returned to that graph. All its tries share it.
     ended: asyncio.Event
+    # The turn's steps that had begun before it.
+    earlier_steps: set[str]
     policies: Sequence[RetryPolicy]
     earlier_tries: int
 
@@ -42,7 +45,8 @@ class Siblings(BaseCallbackHandler):
 
     run_inline = raise_error = True
 
-    def __init__(self, patience: float) -> None:
+    def __init__(self, turn: Turn, patience: float) -> None:
+        self._turn = turn
         self._loop, self._patience = asyncio.get_running_loop(), patience
         # Whether a node has been left to be cancelled. A new attempt would repeat its effects.
         self.has_given_up = False
@@ -55,11 +59,14 @@ class Siblings(BaseCallbackHandler):
             ended = self._ends.setdefault(task, asyncio.Event())
             task.add_done_callback(lambda _: ended.set())
             step = parent_run_id, more["metadata"]["langgraph_step"]
-            self._tries[run_id] = _Try(step, ended, *_retries_of_caller())
+            self._tries[run_id] = _Try(step, ended, set(self._turn._begun), *_retries_of_caller())
 
     async def on_chain_error(self, error: BaseException, *, run_id: UUID, **_: Any) -> None:
         if (own := self._tries.get(run_id)) is None:
             return
+        # A retry is given what this try has stored, as a new attempt is.
+        for name in (self._turn._begun.keys() - own.earlier_steps) & self._turn.steps.keys():
+            del self._turn._begun[name]
         if not isinstance(error, Exception) or isinstance(error, GraphBubbleUp):
             own.ended.set()
         # A retry must not be held, since the others may be waiting for its work.

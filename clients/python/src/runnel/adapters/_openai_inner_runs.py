@@ -15,7 +15,7 @@ import functools
 from collections import Counter
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass, field
-from typing import TYPE_CHECKING, Any
+from typing import Any, Protocol
 
 from agents import Agent, RunConfig, RunState
 from agents.run import AgentRunner
@@ -24,8 +24,14 @@ from ..turns import Turn
 from ._openai_history import Json
 from ._openai_responses import bill
 
-if TYPE_CHECKING:
-    from ._openai_steps import Steps
+
+class Steps(Protocol):
+    """The steps of one run, as `_openai_steps` makes them."""
+
+    def agent(self, agent: Agent[Any]) -> Agent[Any]: ...
+    def config(self, config: RunConfig) -> RunConfig: ...
+    def inner(self, caller: Caller, agent: Agent[Any], input: Any, context: Any) -> Steps: ...
+    def owns(self, agent: object) -> bool: ...
 
 
 @dataclass

@@ -75,7 +75,7 @@ async def run(
         sibling_timeout: The nodes beside a failed one get so long to end, and are then cancelled.
     """
     _check(graph, config or {})
-    siblings = Siblings(seconds(sibling_timeout))
+    siblings = Siblings(turn, seconds(sibling_timeout))
     with Run(turn, "checkpoint", name) as own:
         # The turn keeps the state that it begins with, since the earlier turns may be trimmed while it waits.
         beginning = StepLog(turn, lambda number: f"state-{own.prefix}{number}")
