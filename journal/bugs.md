@@ -959,3 +959,4 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [4515](4515-status-took-a-handover-for-an-outage.md) Status took a handover for an outage.
 - [4516](4516-pods-with-ipv6-addresses-never-started.md) Pods with IPv6 addresses never started.
 - [4572](4572-one-pack-or-full-disks-stopped-every-backup.md) One failing pack of cold history, or nearly full disks, stopped every backup.
+- [4661](4661-a-retried-node-failed-at-its-step.md) A retried node that repeated a step failed its turn.
