@@ -15,14 +15,29 @@ import threading
 import time
 
 from cluster import Knob, shim
-from runnel.wire import runnel_pb2 as pb
 from verdict import judge, require, say
-from wire import TURNED_AWAY, Bystander, Http, Native, admin, crowd, disperse, processes, secure_cluster, terms, token
+from wire import (
+    TURNED_AWAY,
+    Bystander,
+    Http,
+    Native,
+    admin,
+    crowd,
+    disperse,
+    processes,
+    secure_cluster,
+    terms,
+    token,
+)
+
+from runnel.wire import runnel_pb2 as pb
 
 CHANNELS, READ_MICROS = int(os.environ.get("CHANNELS", 450_000)), int(os.environ.get("READ_MICROS", 5_000))
 AT_ONCE, PERIOD, SECONDS = 1_000, 5, 45
 reads = Knob()
-cluster = secure_cluster(disk_mib=20_000, shards=3, env=lambda node: shim(SHIM_READ=reads) | {"RUNNEL_CACHE_BYTES": "32MiB"})
+cluster = secure_cluster(
+    disk_mib=20_000, shards=3, env=lambda node: shim(SHIM_READ=reads) | {"RUNNEL_CACHE_BYTES": "32MiB"}
+)
 access, go = token("alice", "send consume", "chat", prefix="alice/"), processes.Event()
 held, sent = processes.RawArray("q", 3), processes.RawArray("q", 3)
 
@@ -31,14 +46,18 @@ def hold_and_notify(index: int) -> None:
     """Holds the channels of one shard. Long names make the index outgrow its cache with few of them."""
     router, shard = Native(1, access), index + 1
     client = Native(router.leaders[shard], access).open(shard)
-    names = (b"alice/" + hashlib.shake_128(b"%d" % number).hexdigest(120).encode() for number in range(CHANNELS))
+    names = (
+        b"alice/" + hashlib.shake_128(b"%d" % number).hexdigest(120).encode() for number in range(CHANNELS)
+    )
     names = [name for name in names if router.shard_of(b"chat", name) == shard]
 
     def call_all(names: list[bytes], done, answer: str, **kind) -> None:
         while names:
             batch, names = names[:AT_ONCE], names[AT_ONCE:]
-            answers = client.calls([pb.Call(shard=shard, topic=b"chat", channel=name, **kind) for name in batch])
-            names += [name for name, it in zip(batch, answers) if not it.HasField(answer)]
+            answers = client.calls(
+                [pb.Call(shard=shard, topic=b"chat", channel=name, **kind) for name in batch]
+            )
+            names += [name for name, it in zip(batch, answers, strict=False) if not it.HasField(answer)]
             done[index] += sum(it.HasField(answer) for it in answers)
 
     call_all(names, held, "held", attach=pb.Attach(window=1))
@@ -46,7 +65,12 @@ def hold_and_notify(index: int) -> None:
         client.request(ping=pb.Empty())
     # The user gives up if the shard's leader changes.
     with contextlib.suppress(*TURNED_AWAY):
-        call_all(names[: len(names) // 100] * 100 if os.environ.get("CONTROL") else names, sent, "sent", send=pb.Send(body=b"notice"))
+        call_all(
+            names[: len(names) // 100] * 100 if os.environ.get("CONTROL") else names,
+            sent,
+            "sent",
+            send=pb.Send(body=b"notice"),
+        )
         while True:
             client.request(ping=pb.Empty())
             time.sleep(1)
@@ -54,7 +78,10 @@ def hold_and_notify(index: int) -> None:
 
 users, began = crowd(3, hold_and_notify), time.time()
 while sum(held) < CHANNELS:
-    require(time.time() < began + 200 and all(it.is_alive() for it in users), f"Only {sum(held)} channels are held.")
+    require(
+        time.time() < began + 200 and all(it.is_alive() for it in users),
+        f"Only {sum(held)} channels are held.",
+    )
     time.sleep(0.5)
 say("The channels are held.")
 time.sleep(15)

@@ -31,8 +31,13 @@ live = cluster.cli("read", "alice/42", "--topic", "chat")
 require("NO_SUCH_CHANNEL" in live.stderr, f"The channel has not expired: {live.stdout}")
 
 copy = Cluster(1, start=False, listen=lambda node: addr(9), advertise=lambda node: addr(9))
-restored = copy.cli("restore", "--from", archive, "--as-copy", "--address", addr(9), "--data", copy.data(1), check=True)
+restored = copy.cli(
+    "restore", "--from", archive, "--as-copy", "--address", addr(9), "--data", copy.data(1), check=True
+)
 say(restored.stderr)
 copy.found()
 read = copy.cli("read", "alice/42", "--topic", "chat")
-judge("my diagnosis" not in read.stdout, f"After the erasure, a restore of the newest backup answers: {read.stdout}{read.stderr}")
+judge(
+    "my diagnosis" not in read.stdout,
+    f"After the erasure, a restore of the newest backup answers: {read.stdout}{read.stderr}",
+)

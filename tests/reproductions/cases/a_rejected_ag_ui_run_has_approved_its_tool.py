@@ -48,15 +48,26 @@ async def main():
         return await ag_ui.respond(turns, input.thread_id, input, when_busy="reject")
 
     async with serving(app) as url, httpx.AsyncClient(trust_env=False, timeout=20) as http:
-        request = {"threadId": "ada/1", "runId": "1", "state": {}, "tools": [], "context": [], "forwardedProps": {}}
+        request = {
+            "threadId": "ada/1",
+            "runId": "1",
+            "state": {},
+            "tools": [],
+            "context": [],
+            "forwardedProps": {},
+        }
         request["messages"] = [{"id": "1", "role": "user", "content": "Refund it"}]
-        require("1/approval" in (await http.post(f"{url}/agent", json=request)).text, "The run had no interrupt.")
+        require(
+            "1/approval" in (await http.post(f"{url}/agent", json=request)).text, "The run had no interrupt."
+        )
         request["messages"].append({"id": "2", "role": "user", "content": "And then close my account"})
         if not os.environ.get("CONTROL"):
             request["resume"] = [{"interruptId": "1/approval", "status": "resolved", "payload": True}]
         status = (await http.post(f"{url}/agent", json=request)).status_code
         await asyncio.sleep(2)
-    judge(status < 400 or not refunds, f"The request got {status}, and {len(refunds)} refunds have been made.")
+    judge(
+        status < 400 or not refunds, f"The request got {status}, and {len(refunds)} refunds have been made."
+    )
 
 
 asyncio.run(main())

@@ -42,6 +42,12 @@ process.exit();
 cluster = Cluster(3, shards=1, env=lambda node: {"RUNNEL_HTTP": f"{ip(node)}:{HTTP_PORT}"})
 cluster.processes[3].send_signal(signal.SIGSTOP)
 urls = [f"http://{ip(node)}:{HTTP_PORT}/v1/stream/answer" for node in (1, 3)]
-result = subprocess.run(["node", "--input-type=module", "-e", SCRIPT, *urls, DIST], cwd=COMPAT, capture_output=True, text=True, timeout=150)
+result = subprocess.run(
+    ["node", "--input-type=module", "-e", SCRIPT, *urls, DIST],
+    cwd=COMPAT,
+    capture_output=True,
+    text=True,
+    timeout=150,
+)
 require(result.returncode == 0, f"The script failed: {result.stderr[-300:]}")
 judge(result.stdout.startswith("returned"), f"close() has {result.stdout.strip()}.")

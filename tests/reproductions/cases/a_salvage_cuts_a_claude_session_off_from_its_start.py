@@ -33,7 +33,13 @@ KEY, ids = {"project_key": project_key_for_directory(os.getcwd()), "session_id":
 
 def entry(role, text):
     ids.append(str(uuid.uuid4()))
-    return {"type": role, "uuid": ids[-1], "parentUuid": ids[-2], "sessionId": KEY["session_id"], "message": {"role": role, "content": text}}
+    return {
+        "type": role,
+        "uuid": ids[-1],
+        "parentUuid": ids[-2],
+        "sessionId": KEY["session_id"],
+        "message": {"role": role, "content": text},
+    }
 
 
 async def main():
@@ -58,8 +64,13 @@ async def main():
         outcome = "ok"
     except runnel.Error as error:
         outcome = error.code.name
-    resumed = [it.message["content"] for it in await get_session_messages_from_store(other, KEY["session_id"], os.getcwd())]
-    judge(resumed[:1] == ["Q1"], f"The append was {outcome}, and the SDK reads the session back as {resumed}.")
+    resumed = [
+        it.message["content"]
+        for it in await get_session_messages_from_store(other, KEY["session_id"], os.getcwd())
+    ]
+    judge(
+        resumed[:1] == ["Q1"], f"The append was {outcome}, and the SDK reads the session back as {resumed}."
+    )
 
 
 logging.disable(logging.ERROR)

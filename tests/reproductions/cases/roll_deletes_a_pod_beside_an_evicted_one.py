@@ -64,7 +64,10 @@ def kubelet(node: int) -> None:
         if node in cluster.down():
             time.sleep(START_SECONDS)
             cluster.start(node, join=True)
-        until(lambda: cluster.cli("node", "status", addr(node), "--check").returncode == 0, f"{pod} is not ready.")
+        until(
+            lambda: cluster.cli("node", "status", addr(node), "--check").returncode == 0,
+            f"{pod} is not ready.",
+        )
         report(pod, True)
         say(pod, "is ready")
         while kubectl("wait", "pod", pod, "--for=jsonpath={.metadata.deletionTimestamp}").returncode:
@@ -97,7 +100,9 @@ kubectl("config", "set-cluster", "local", "--server=https://127.0.0.1:6443", "--
 kubectl("config", "set-credentials", "admin", "--token=token")
 kubectl("config", "set-context", "local", "--cluster=local", "--user=admin")
 kubectl("config", "use-context", "local")
-start("etcd --data-dir etcd --listen-client-urls http://127.0.0.1:2379 --advertise-client-urls http://127.0.0.1:2379")
+start(
+    "etcd --data-dir etcd --listen-client-urls http://127.0.0.1:2379 --advertise-client-urls http://127.0.0.1:2379"
+)
 start(
     "kube-apiserver --etcd-servers http://127.0.0.1:2379 --cert-dir certs --bind-address 127.0.0.1 --advertise-address 127.0.0.1 "
     "--endpoint-reconciler-type none --service-account-key-file sa.key --service-account-signing-key-file sa.key "
@@ -109,8 +114,16 @@ start(
     "kube-controller-manager --kubeconfig config --controllers statefulset-controller,disruption-controller "
     "--leader-elect=false --secure-port 0"
 )
-until(lambda: kubectl("apply", "-f", str(deploy / "kubernetes.yaml")).returncode == 0, "The manifest was refused.")
-kubectl("create", "-f", "-", text=json.dumps({"apiVersion": "v1", "kind": "Node", "metadata": {"name": "machine-2"}}))
+until(
+    lambda: kubectl("apply", "-f", str(deploy / "kubernetes.yaml")).returncode == 0,
+    "The manifest was refused.",
+)
+kubectl(
+    "create",
+    "-f",
+    "-",
+    text=json.dumps({"apiVersion": "v1", "kind": "Node", "metadata": {"name": "machine-2"}}),
+)
 
 cluster = founded_by_init(3, shards=3)
 terminating: set[int] = set()
@@ -134,8 +147,12 @@ changed = kubectl("set", "image", "statefulset/runnel", "runnel=registry.example
 require(changed.returncode == 0, "The image was not changed.")
 
 subprocess.Popen([*KUBECTL, "drain", "machine-2"])
-until(lambda: 3 in (cluster.down() if os.environ.get("CONTROL") else terminating), "runnel-2 was not evicted.")
-roll = subprocess.Popen([deploy / "roll"], env=os.environ | {"PATH": f"{Path.cwd()}/bin:{os.environ['PATH']}"})
+until(
+    lambda: 3 in (cluster.down() if os.environ.get("CONTROL") else terminating), "runnel-2 was not evicted."
+)
+roll = subprocess.Popen(
+    [deploy / "roll"], env=os.environ | {"PATH": f"{Path.cwd()}/bin:{os.environ['PATH']}"}
+)
 failed = asyncio.run(send_during(roll))
 require(failed or roll.returncode == 0, "The roll has failed.")
 judge(max(most_down) < 2, f"Up to {max(most_down)} of 3 nodes were down at once, and {failed} sends failed.")
