@@ -37,4 +37,4 @@ Each limit counted a stand-in: the log's bytes, or a number of holds. [The manua
 | `dense` at 6,000 a second | Before | 175; 173; 166 | 17; 15; 16 |
 | | After | 162; 174; 155 | 20; 16; 15 |
 
-**Left open.** A restore and a salvage load a stopped node's whole log at once. A loan is charged, but never ended for its record's size. Reads over HTTP count as one subject's pins.
+**Left open.** A restore and a salvage load a stopped node's whole log at once. A loan is charged, but never ended for its record's size. A holder pays for a record that a sender has made large.

@@ -27,6 +27,7 @@ use runnel_proto::{Code, Error, ShardId, frame};
 
 use super::buffers::SpareBuffers;
 use super::connection::SharedConnection;
+use super::pins::{Pinner, Pins};
 use super::relay::Relay;
 use super::{Lane, Pin, Shared};
 use crate::audit::Act;
@@ -205,8 +206,7 @@ pub struct Clients {
     /// Of the connections that have a token: their holds, and their follows and pages that wait.
     holds: Shared<Shares>,
     waiting_reads: Shared<Shares>,
-    /// Of all connections, in bytes.
-    pins: Shared<Shares>,
+    pins: Shared<Pins>,
     /// All output that the driver has yet to take.
     gathered: usize,
     /// How much of that is messages that had waited, and were still in memory.
@@ -399,7 +399,7 @@ impl Clients {
     pub fn remove(&mut self, id: ConnectionId) {
         if let Some(gone) = self.all.remove(&id) {
             self.by_relay_id.remove(&gone.relay_id);
-            self.pins.lock().count(gone.subject, -(gone.shared.pinned.take() as isize));
+            self.pins.lock().end_connection(id);
             count_share(&self.holds, &gone, -(gone.shared.holds.take() as isize));
             count_share(
                 &self.waiting_reads,
@@ -410,11 +410,16 @@ impl Clients {
     }
 
     /// Counts the memory that a hold, a follow or a waiting call has taken or, if `bytes` is negative, given back.
-    pub fn count_pinned(&mut self, id: ConnectionId, bytes: isize) {
-        if let Some(connection) = self.all.get(&id) {
-            connection.shared.pinned.add(bytes);
-            self.pins.lock().count(connection.subject, bytes);
+    pub fn count_pinned(&mut self, pinner: Pinner, bytes: isize) {
+        if self.all.contains_key(&pinner.connection) {
+            self.pins.lock().count(pinner, bytes);
         }
+    }
+
+    /// For what a connection pins for its own subject.
+    #[inline]
+    pub fn pinner(&self, connection: ConnectionId) -> Pinner {
+        Pinner { connection, subject: self.all.get(&connection).map_or(SubjectId::NO_TOKEN, |it| it.subject) }
     }
 
     /// What all of the node's connections have pinned.
@@ -422,9 +427,9 @@ impl Clients {
         self.pins.lock().total() as u64
     }
 
-    /// Whether a connection's subject may pin `bytes` more. Clients without a token count as one subject.
-    pub fn has_room_to_pin(&self, id: ConnectionId, pin: Pin, bytes: usize, budget: MemoryBudget) -> bool {
-        self.all.get(&id).is_none_or(|it| pin.fits(&self.pins.lock(), it.subject, bytes, budget))
+    /// Whether a subject may pin `bytes` more. Clients without a token count as one.
+    pub fn has_room_to_pin(&self, subject: SubjectId, pin: Pin, bytes: usize, budget: MemoryBudget) -> bool {
+        self.pins.lock().has_room(subject, pin, bytes, budget)
     }
 
     /// Whether the node has room for one more hold of a subject, if each connection may have `limit`.

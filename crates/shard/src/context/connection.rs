@@ -26,8 +26,6 @@ pub struct SharedConnection {
     pub follows: SharedCount,
     /// Its `read` and `list` calls that wait for their turn.
     pub(super) waiting_pages: SharedCount,
-    /// The bytes of its holds, follows and waiting calls. See [`pins`](super::pins).
-    pub(super) pinned: SharedCount,
     pub heard_at: SharedInstant,
     /// When the latest [probe](super::probes) was sent that its machine, or each of its relays, has answered.
     pub acknowledged_at: SharedInstant,

@@ -47,7 +47,7 @@ pub use local::Local;
 pub use memory::{ApplyCredit, MemoryState};
 pub use outbox::{NodeEvent, Outbox};
 pub use peers::{Peer, Peers};
-pub use pins::{Pin, RECHARGE_BYTES, WAITING_CALL_BYTES};
+pub use pins::{Pin, Pinner, WAITING_CALL_BYTES};
 pub use probes::RELAY_TIMEOUT;
 pub use pulls::{LastChunk, PullState, Pulls};
 pub use quotas::Quotas;

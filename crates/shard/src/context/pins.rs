@@ -3,15 +3,15 @@
 //! Up to a limit anybody may have more. Beyond it, a subject may have a quarter of what is left below the ceiling. So one subject
 //! can use nearly everything, and still locks no other out.
 
-use runnel_model::ids::SubjectId;
+use std::collections::BTreeMap;
+
+use runnel_model::ids::{ConnectionId, SubjectId};
 use runnel_model::memory::MemoryBudget;
 use runnel_model::shares::Shares;
 
 /// What a call takes while it waits, with a slot for the longest name. Its record is counted with the tables, since it is let go
 /// as soon as it has been loaded.
 pub const WAITING_CALL_BYTES: isize = 512;
-/// A hold or a follow is charged again when its record has changed in size by more than this.
-pub const RECHARGE_BYTES: usize = 1 << 10;
 /// In eighths of [`MemoryBudget::pinned`].
 const CEILING: u64 = 11;
 
@@ -26,12 +26,48 @@ pub enum Pin {
     Brief = 10,
 }
 
-impl Pin {
+/// Whom memory is charged to. The HTTP server makes the calls of many subjects on one connection.
+#[derive(Clone, Copy, Debug)]
+pub struct Pinner {
+    pub connection: ConnectionId,
+    pub subject: SubjectId,
+}
+
+/// What all of a node's connections have pinned.
+#[derive(Default)]
+pub(super) struct Pins {
+    shares: Shares,
+    /// By connection and subject, so that a connection's end gives back whatever is left.
+    parts: BTreeMap<(u64, u64), usize>,
+}
+
+impl Pins {
+    pub fn total(&self) -> usize {
+        self.shares.total()
+    }
+
+    pub fn count(&mut self, Pinner { connection, subject }: Pinner, bytes: isize) {
+        let part = self.parts.entry((connection.0, subject.0)).or_default();
+        // A call that waited can outlast its connection.
+        let bytes = bytes.max(-(*part as isize));
+        *part = part.strict_add_signed(bytes);
+        if *part == 0 {
+            self.parts.remove(&(connection.0, subject.0));
+        }
+        self.shares.count(subject, bytes);
+    }
+
+    pub fn end_connection(&mut self, id: ConnectionId) {
+        for ((_, subject), bytes) in self.parts.extract_if((id.0, 0)..=(id.0, u64::MAX), |_, _| true) {
+            self.shares.count(SubjectId(subject), -(bytes as isize));
+        }
+    }
+
     /// Whether a subject may have `bytes` more.
-    pub(super) fn fits(self, pins: &Shares, subject: SubjectId, bytes: usize, budget: MemoryBudget) -> bool {
-        let (eighth, total) = (budget.pinned() / 8, (pins.total() + bytes) as u64);
-        total <= self as u64 * eighth
-            || (pins.of(subject) + bytes) as u64 <= (CEILING * eighth).saturating_sub(total) / 4
+    pub fn has_room(&self, subject: SubjectId, pin: Pin, bytes: usize, budget: MemoryBudget) -> bool {
+        let (eighth, total) = (budget.pinned() / 8, (self.total() + bytes) as u64);
+        total <= pin as u64 * eighth
+            || (self.shares.of(subject) + bytes) as u64 <= (CEILING * eighth).saturating_sub(total) / 4
     }
 }
 
@@ -40,15 +76,17 @@ mod tests {
     use super::*;
 
     #[test]
-    fn greedy_subjects_stay_below_the_ceiling_and_leave_room_for_a_modest_one() {
-        let (budget, mut pins) = (MemoryBudget(2 << 30), Shares::default());
+    fn greedy_subjects_on_one_connection_stay_below_the_ceiling_and_leave_room_for_a_modest_one() {
+        let (budget, connection, mut pins) = (MemoryBudget(2 << 30), ConnectionId(1), Pins::default());
         for subject in (1..=20).map(SubjectId) {
-            while Pin::Brief.fits(&pins, subject, 1 << 16, budget) {
-                pins.count(subject, 1 << 16);
+            while pins.has_room(subject, Pin::Brief, 1 << 16, budget) {
+                pins.count(Pinner { connection, subject }, 1 << 16);
             }
         }
         assert!(pins.total() as u64 <= budget.pinned() / 8 * CEILING);
-        assert!(!Pin::New.fits(&pins, SubjectId(1), 1, budget));
-        assert!(Pin::New.fits(&pins, SubjectId(21), 100 << 10, budget));
+        assert!(!pins.has_room(SubjectId(1), Pin::New, 1, budget));
+        assert!(pins.has_room(SubjectId(21), Pin::New, 100 << 10, budget));
+        pins.end_connection(connection);
+        assert_eq!(pins.total(), 0);
     }
 }

@@ -318,14 +318,14 @@ impl Leading<'_> {
             self.changed(subject, None);
         }
         // It may have added a producer.
-        self.parts.holds.recharge_all_on(subject.slot, &mut self.cx);
+        self.parts.holds.recharge_record(subject.slot, &mut self.cx);
     }
 
     /// A channel has been changed by something other than a send.
     fn changed(&mut self, subject: Subject, loan_end: Option<Code>) {
         self.parts.follows.changed(subject.slot, subject.record, &self.cx);
         self.parts.holds.changed(subject, loan_end, &mut self.cx);
-        self.parts.holds.recharge_all_on(subject.slot, &mut self.cx);
+        self.parts.holds.recharge_record(subject.slot, &mut self.cx);
     }
 
     /// A group has committed, which ends its loan or renews it, if it has one.

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use runnel_client::protocol::Operation;
 use runnel_client::{Code, NodeId, TopicChange};
-use runnel_proto::wire::{Append, Follow, Producer};
+use runnel_proto::wire::{Append, Follow, Payer, Producer};
 use runnel_sim::{ClientId, Subject, Ticket, World};
 
 use crate::cast::*;
@@ -169,6 +169,39 @@ fn inspects_follows_and_holds_of_large_records_keep_to_the_memory() {
         }
         assert!((100..400).contains(&world.counter(A, "holds")));
         assert!(world.losses_told(client).iter().all(|&code| code == Code::LimitReached));
+    });
+}
+
+#[test]
+fn the_holds_of_many_groups_pay_for_their_record_once() {
+    play_with(MEMORY, |world, client| {
+        let change = add_groups(world, client);
+        world.outcome(change).unwrap();
+        for channel in channels_with_many_producers(world, client, 20) {
+            for group in 0..31 {
+                let (attach, _) = world.attach(client, &channel, &format!("g{group}"));
+                world.outcome(attach).unwrap();
+            }
+        }
+        assert_eq!(world.counter(A, "holds"), 20 * 31);
+    });
+}
+
+#[test]
+fn a_follow_on_a_subject_s_behalf_takes_only_that_subject_s_memory() {
+    play_with(MEMORY, |world, client| {
+        let follow_as = |world: &mut World, subject: u64, channel: &Subject| {
+            let payer = Payer { subject, ..Payer::default() };
+            let follow = Follow { wait: 5_000, await_creation: true, ..Follow::default() };
+            let call =
+                world.call(client, channel, None, |it| Operation::Follow(it.on_behalf_of(&payer), follow));
+            world.run_for(2 * MILLISECOND);
+            call
+        };
+        let calls = Vec::from_iter(channels(1_000, 255).iter().map(|it| follow_as(world, 1, it)));
+        let modest = follow_as(world, 2, &Subject::new(TOPIC, "modest"));
+        assert_eq!(world.outcome(calls[999]).err().map(|it| it.code()), Some(Code::Overloaded));
+        assert_ne!(world.outcome(modest).err().map(|it| it.code()), Some(Code::Overloaded));
     });
 }
 

@@ -24,7 +24,7 @@ use super::binder::Binder;
 use super::bindings::Binding;
 use super::deferred::DeferredCall;
 use super::deletes::{check_delete, finishes_deletion, is_for_removal};
-use super::intake::{Leave, check_intake, take_share};
+use super::intake::{Leave, check_intake, subject_of, take_share};
 use super::rights::{check_rights, check_room, check_room_to_wait};
 use super::stored_commits::check_commit;
 use super::target::{Target, target, topic, topic_of_channel};
@@ -63,13 +63,16 @@ impl Leading<'_> {
             return;
         };
         let (generation, is_retry) = (binding.generation, call.number <= binding.proposed);
+        let own_subject = binding.subject;
 
         if self.must_defer_calls() || !self.parts.deferred.is_empty() {
             return self.defer(connection, generation, call);
         }
         let deadline = Deadline::new(self.cx.now, call.timeout);
         let redaction = Redaction::of(connection, call, &self.cx);
-        let reply_to = ReplyTo { connection, session, generation, number: call.number, deadline, redaction };
+        let subject = subject_of(own_subject, call);
+        let reply_to =
+            ReplyTo { connection, session, generation, number: call.number, deadline, redaction, subject };
         if call.number == 0 || call.awaited > MAX_AWAITED {
             return self.cx.refuse(
                 connection,
@@ -176,7 +179,7 @@ impl Leading<'_> {
             return Err(error);
         }
         audited::report_allowed(reply_to.connection, call, kind, &self.cx);
-        check_room(reply_to.connection, kind, &self.cx)
+        check_room(reply_to.pinner(), kind, &self.cx)
     }
 
     /// Whether it detaches a hold from the days of a wider access token, which pools would otherwise wait for.
@@ -411,7 +414,7 @@ impl Leading<'_> {
         if self.cx.is_log_overloaded() {
             return self.cx.shed(Code::Overloaded);
         }
-        self.parts.rations.admit(reply_to.connection, call, &mut self.cx)?;
+        self.parts.rations.admit(reply_to.pinner(), call, &mut self.cx)?;
         if self.cx.rate_limit.is_in_force() {
             self.draw_rate_limit(reply_to, call, need, topic, for_index)?;
         }

@@ -48,6 +48,15 @@ fn payer(clients: &Clients, from: ConnectionId, call: &Call) -> Option<(Payer, L
     (!grants.is_unlimited()).then_some((payer, Leave::default()))
 }
 
+/// The subject of a connection's token or, if it has none, the one on whose behalf it makes a call.
+#[inline]
+pub fn subject_of(own: SubjectId, call: &Call) -> SubjectId {
+    if own != SubjectId::NO_TOKEN || call.on_behalf_of.is_empty() {
+        return own;
+    }
+    Payer::decode(&call.on_behalf_of[..]).map_or(own, |payer| SubjectId(payer.subject))
+}
+
 /// Whether a quota, a pace or a share of the disks could charge or refuse a call.
 pub fn is_metered(from: ConnectionId, call: &Call, cx: &LeaderContext) -> bool {
     may_be_metered(call, cx) && payer(&cx.local.clients, from, call).is_some()

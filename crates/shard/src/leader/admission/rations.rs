@@ -9,15 +9,15 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use prost::Message;
 use runnel_model::channel::Key;
 use runnel_model::config::HEARTBEAT;
 use runnel_model::ids::{ConnectionId, Map, SubjectId, TopicId};
 use runnel_model::time::Instant;
 use runnel_proto::limits::MAX_NAME_BYTES;
-use runnel_proto::wire::{Call, Payer, call};
+use runnel_proto::wire::{Call, call};
 use runnel_proto::{Code, Error};
 
+use crate::context::Pinner;
 use crate::leader::context::LeaderContext;
 use crate::shard::LOOKUPS_PER_JOB;
 use crate::state::{SlotId, unsaved_memory};
@@ -52,12 +52,12 @@ enum Claimant {
 }
 
 impl Claimant {
-    fn of(from: ConnectionId, call: &Call, cx: &LeaderContext) -> Claimant {
-        let own =
-            cx.local.clients.all.get(&from).map(|it| it.subject).filter(|&it| it != SubjectId::NO_TOKEN);
-        let payer = || Payer::decode(&call.on_behalf_of[..]).ok().filter(|it| it.subject != 0);
-        let subject = own.or_else(|| Some(SubjectId(payer()?.subject)));
-        subject.map_or(Claimant::WithoutToken(from), Claimant::Subject)
+    fn of(Pinner { connection, subject }: Pinner) -> Claimant {
+        if subject == SubjectId::NO_TOKEN {
+            Claimant::WithoutToken(connection)
+        } else {
+            Claimant::Subject(subject)
+        }
     }
 }
 
@@ -116,7 +116,7 @@ pub struct Rations {
 impl Rations {
     /// Whether a new call may enter the log, or wait behind it.
     #[inline]
-    pub fn admit(&mut self, from: ConnectionId, call: &Call, cx: &mut LeaderContext) -> Result<(), Error> {
+    pub fn admit(&mut self, from: Pinner, call: &Call, cx: &mut LeaderContext) -> Result<(), Error> {
         let uncounted = if self.uncounted.0 == cx.now { self.uncounted.1 } else { 0 };
         let may_be_short = cx.view.memory.is_unsaved_short
             || cx.state.is_far_behind()
@@ -134,12 +134,7 @@ impl Rations {
     }
 
     #[inline(never)]
-    fn admit_counted(
-        &mut self,
-        from: ConnectionId,
-        call: &Call,
-        cx: &mut LeaderContext,
-    ) -> Result<(), Error> {
+    fn admit_counted(&mut self, from: Pinner, call: &Call, cx: &mut LeaderContext) -> Result<(), Error> {
         use call::Kind::{Append, Attach, Commit, Delete, Detach, Extend, Fail, Follow, Inspect};
         use call::Kind::{Lease, Read, Resume, Send, Skip, Suspend};
         let (is_repeated, adds_change) = match call.kind {
@@ -163,7 +158,7 @@ impl Rations {
         if slot.is_some() && !changes {
             return Ok(());
         }
-        let claimant = Claimant::of(from, call, cx);
+        let claimant = Claimant::of(from);
         if slot.is_none() && !self.has_room_to_look_up(claimant, is_repeated, cx) {
             return refuse(
                 "the disks are behind in looking up channels that are not in memory; slow down",

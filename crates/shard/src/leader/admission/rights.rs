@@ -10,7 +10,7 @@ use runnel_proto::name::{DEFAULT, TURNS_INDEX, or_default};
 use runnel_proto::wire::{Call, Cluster, Effects, admin, call, effects};
 use runnel_proto::{Code, Error};
 
-use crate::context::{Pin, WAITING_CALL_BYTES};
+use crate::context::{Pin, Pinner, WAITING_CALL_BYTES};
 use crate::leader::context::lacks_memory;
 use crate::leader::context::{LeaderContext, too_many_calls};
 
@@ -130,14 +130,16 @@ pub fn may_consume(id: ConnectionId, key: Key, group: &str, cx: &LeaderContext) 
 
 /// For a new call. Sends and commits wait in the log, which has bounds of its own.
 #[inline]
-pub fn check_room(from: ConnectionId, kind: &call::Kind, cx: &LeaderContext) -> Result<(), Error> {
+pub fn check_room(from: Pinner, kind: &call::Kind, cx: &LeaderContext) -> Result<(), Error> {
     if matches!(
         kind,
         call::Kind::Send(_) | call::Kind::Append(_) | call::Kind::Commit(_) | call::Kind::Detach(_)
     ) {
         return Ok(());
     }
-    let (Some(connection), limits) = (cx.local.clients.all.get(&from), cx.view.config.per_connection) else {
+    let (Some(connection), limits) =
+        (cx.local.clients.all.get(&from.connection), cx.view.config.per_connection)
+    else {
         return Ok(());
     };
     if matches!(kind, call::Kind::Attach(_))
@@ -167,7 +169,7 @@ pub fn check_room(from: ConnectionId, kind: &call::Kind, cx: &LeaderContext) -> 
 }
 
 /// A record's size is not known yet, so a hold or a follow is charged for that once it is loaded.
-fn check_memory(from: ConnectionId, kind: &call::Kind, cx: &LeaderContext) -> Result<(), Error> {
+fn check_memory(from: Pinner, kind: &call::Kind, cx: &LeaderContext) -> Result<(), Error> {
     use call::Kind::{Admin, Attach, Describe, Follow, Release};
     let (pin, code) = match kind {
         Attach(_) => (Pin::New, Code::LimitReached),
@@ -175,7 +177,11 @@ fn check_memory(from: ConnectionId, kind: &call::Kind, cx: &LeaderContext) -> Re
         Admin(_) | Describe(_) | Release(_) => return Ok(()),
         _ => (Pin::Brief, Code::Overloaded),
     };
-    if cx.has_room_to_pin(from, pin, WAITING_CALL_BYTES as usize) { Ok(()) } else { Err(lacks_memory(code)) }
+    if cx.has_room_to_pin(from.subject, pin, WAITING_CALL_BYTES as usize) {
+        Ok(())
+    } else {
+        Err(lacks_memory(code))
+    }
 }
 
 /// For a call that has to wait although those of its kind usually don't.

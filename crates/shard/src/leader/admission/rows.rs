@@ -163,9 +163,10 @@ impl Leading<'_> {
             share.and_then(|()| self.parts.bindings.propose_call(session, (number, awaited), &mut self.cx))
         {
             let (call, redaction) = (call(), Redaction::Nothing);
+            let subject = self.cx.local.clients.pinner(from).subject;
             let deadline = Deadline::new(self.cx.now, call.timeout);
             self.refuse_call(
-                ReplyTo { connection: from, session, generation, number, deadline, redaction },
+                ReplyTo { connection: from, session, generation, number, deadline, redaction, subject },
                 &call,
                 error,
             );

@@ -11,14 +11,14 @@ pub(super) mod timer_queue;
 pub(super) mod unsaved_page;
 
 use runnel_model::channel::Key;
-use runnel_model::ids::{ConnectionId, LogTime, ReplicaId};
+use runnel_model::ids::{ConnectionId, LogTime, ReplicaId, SubjectId};
 use runnel_model::storage::unread_key_bytes;
 use runnel_model::time::Instant;
 use runnel_proto::wire::{Answer, Cluster, Interrupt, Route, Topic, answer, event};
 use runnel_proto::{Code, Error, ShardId, Token};
 
 use crate::context::{Context, Load, Local, NodeEvent, NodeView, Outbox, Quotas, ReadContext};
-use crate::context::{Pin, RECHARGE_BYTES, WAITING_CALL_BYTES};
+use crate::context::{Pin, Pinner, WAITING_CALL_BYTES};
 use crate::state::State;
 use proposals::Proposals;
 use query::Query;
@@ -164,7 +164,7 @@ impl LeaderContext<'_> {
                 self.local.clients.dismiss(id, too_many_calls(most));
             }
         }
-        self.local.clients.count_pinned(id, WAITING_CALL_BYTES);
+        self.local.clients.count_pinned(self.local.clients.pinner(id), WAITING_CALL_BYTES);
         self.proposals.wait(query, self.now);
     }
 
@@ -173,23 +173,23 @@ impl LeaderContext<'_> {
             connection.shared.waiting.add(-1);
             connection.shared.attaching.add(-isize::from(is_attach));
         }
-        self.local.clients.count_pinned(id, -WAITING_CALL_BYTES);
+        self.local.clients.count_pinned(self.local.clients.pinner(id), -WAITING_CALL_BYTES);
     }
 
-    /// Whether a connection's subject may pin `bytes` more.
-    pub fn has_room_to_pin(&self, id: ConnectionId, pin: Pin, bytes: usize) -> bool {
-        self.local.clients.has_room_to_pin(id, pin, bytes, self.view.config.memory())
+    /// Whether a subject may pin `bytes` more.
+    pub fn has_room_to_pin(&self, subject: SubjectId, pin: Pin, bytes: usize) -> bool {
+        self.local.clients.has_room_to_pin(subject, pin, bytes, self.view.config.memory())
     }
 
-    /// Brings what a hold or a follow is `charged` up to the `bytes` that it now takes. Says whether it may stay.
+    /// Brings what a hold or a follow is `charged` up to the `bytes` that it now takes, to within a quarter. Says whether it may stay.
     #[inline]
-    pub fn recharge(&mut self, id: ConnectionId, charged: &mut u32, bytes: usize) -> bool {
+    pub fn recharge(&mut self, pinner: Pinner, charged: &mut u32, bytes: usize) -> bool {
         let before = *charged as usize;
-        if before != 0 && bytes.abs_diff(before) <= RECHARGE_BYTES {
+        if bytes.abs_diff(before) <= before / 4 {
             return true;
         }
-        let fits = bytes < before || self.has_room_to_pin(id, Pin::Accepted, bytes - before);
-        self.local.clients.count_pinned(id, bytes as isize - before as isize);
+        let fits = bytes < before || self.has_room_to_pin(pinner.subject, Pin::Accepted, bytes - before);
+        self.local.clients.count_pinned(pinner, bytes as isize - before as isize);
         *charged = bytes as u32;
         fits
     }

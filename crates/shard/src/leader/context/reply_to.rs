@@ -1,8 +1,8 @@
 //! Who is waiting for an answer.
 
-use runnel_model::ids::{ConnectionId, SessionId};
+use runnel_model::ids::{ConnectionId, SessionId, SubjectId};
 
-use crate::context::Deadline;
+use crate::context::{Deadline, Pinner};
 use crate::leader::delivery::redaction::Redaction;
 
 /// One call. Its answer is dropped if the session has been bound again since, as `generation` shows.
@@ -14,6 +14,14 @@ pub struct ReplyTo {
     pub number: u64,
     pub deadline: Deadline,
     pub redaction: Redaction,
+    /// The subject that the call counts against.
+    pub subject: SubjectId,
+}
+
+impl ReplyTo {
+    pub fn pinner(&self) -> Pinner {
+        Pinner { connection: self.connection, subject: self.subject }
+    }
 }
 
 /// Names a follow.

@@ -256,9 +256,10 @@ impl Holds {
         for id in list {
             let hold = self.remove(id, &mut cx.state.table);
             charged += hold.charged as isize;
+            self.pass_record_on(&hold, cx);
             ended(hold, self, cx);
         }
-        cx.local.clients.count_pinned(connection, -charged);
+        cx.local.clients.count_pinned(cx.local.clients.pinner(connection), -charged);
     }
 
     /// Ends every hold. In the order of their addresses, this is many times faster than one connection after another.
@@ -272,7 +273,9 @@ impl Holds {
         }
         for (connection, list) in by_connection {
             cx.local.clients.count_holds(connection, -(list.len() as isize));
-            cx.local.clients.count_pinned(connection, -charged.get(&connection).unwrap_or(&0));
+            cx.local
+                .clients
+                .count_pinned(cx.local.clients.pinner(connection), -charged.get(&connection).unwrap_or(&0));
         }
     }
 
@@ -362,13 +365,19 @@ impl Holds {
         }
     }
 
-    /// Charges a hold for its record as that is now, and ends it if its subject has no memory left. Says whether it goes on.
+    /// Charges a hold for what it takes now, and says whether that fits. A channel's oldest hold pays for the record.
+    #[inline]
+    fn charge(&mut self, id: HoldId, cx: &mut LeaderContext) -> bool {
+        let hold = self.hold_mut(id);
+        let for_record = if hold.next == NONE { cx.state.table.slot_bytes(hold.slot) } else { 0 };
+        cx.recharge(cx.local.clients.pinner(hold.connection), &mut hold.charged, HOLD_BYTES + for_record)
+    }
+
+    /// Charges a hold, and ends it if its subject has no memory left. Says whether it goes on.
     /// A loan always does, since only its deadline gives the channel back to its pool.
     #[inline]
     fn recharge(&mut self, id: HoldId, cx: &mut LeaderContext) -> bool {
-        let hold = self.hold_mut(id);
-        let bytes = HOLD_BYTES + cx.state.table.slot_bytes(hold.slot);
-        let goes_on = cx.recharge(hold.connection, &mut hold.charged, bytes) || self.loans.contains(id);
+        let goes_on = self.charge(id, cx) || self.loans.contains(id);
         if !goes_on {
             self.end(id, Some(Code::LimitReached), cx);
         }
@@ -377,19 +386,25 @@ impl Holds {
 
     /// Call when a channel's record may have grown.
     #[inline]
-    pub fn recharge_all_on(&mut self, slot: SlotId, cx: &mut LeaderContext) {
-        let mut next = Holds::first(&cx.state.table, slot);
-        while let Some(id) = next {
-            next = self.after(id);
-            self.recharge(id, cx);
+    pub fn recharge_record(&mut self, slot: SlotId, cx: &mut LeaderContext) {
+        if let Some(oldest) = self.on(&cx.state.table, slot).last() {
+            self.recharge(oldest, cx);
+        }
+    }
+
+    /// Has the channel's next hold pay for the record, once one has ended.
+    fn pass_record_on(&mut self, ended: &Hold, cx: &mut LeaderContext) {
+        if let Some(oldest) = self.on(&cx.state.table, ended.slot).last() {
+            self.charge(oldest, cx);
         }
     }
 
     /// Ends a hold, and tells its holder why unless it asked for that.
     pub fn end(&mut self, id: HoldId, why: Option<Code>, cx: &mut LeaderContext) {
         let hold = self.remove(id, &mut cx.state.table);
+        self.pass_record_on(&hold, cx);
         cx.local.clients.count_holds(hold.connection, -1);
-        cx.local.clients.count_pinned(hold.connection, -(hold.charged as isize));
+        cx.local.clients.count_pinned(cx.local.clients.pinner(hold.connection), -(hold.charged as isize));
         let list =
             self.by_connection.get_mut(&hold.connection).expect("each hold is in its connection's list");
         assert_eq!(list.swap_remove(hold.place as usize), id, "a hold knows its place");

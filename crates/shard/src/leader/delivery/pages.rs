@@ -40,9 +40,9 @@ impl Pages {
         let waiting = self.by_connection.entry(connection).or_default();
         let bytes =
             WAITING_CALL_BYTES as usize + page.slot().map_or(0, |slot| cx.state.table.slot_bytes(slot));
-        if waiting.len() < MAX_WAITING && cx.has_room_to_pin(connection, Pin::Brief, bytes) {
+        if waiting.len() < MAX_WAITING && cx.has_room_to_pin(page.reply_to.subject, Pin::Brief, bytes) {
             page.charged = bytes as u32;
-            cx.local.clients.count_pinned(connection, bytes as isize);
+            cx.local.clients.count_pinned(page.reply_to.pinner(), bytes as isize);
             waiting.push_back(page);
             cx.local.clients.count_pages(connection, 1);
             cx.local.clients.enqueue(connection, cx.shard, Turn::Page);
@@ -63,7 +63,7 @@ impl Pages {
             pages.shrink_to(2 * pages.len() + 4);
         }
         cx.local.clients.count_pages(connection, -1);
-        cx.local.clients.count_pinned(connection, -(page.charged as isize));
+        cx.local.clients.count_pinned(page.reply_to.pinner(), -(page.charged as isize));
         match page.kind {
             PageKind::List(topic, unread_by, list) => {
                 begin_listing(page.reply_to, topic, unread_by, list, cx)
@@ -81,9 +81,9 @@ impl Pages {
     pub fn end_all_of(&mut self, connection: ConnectionId, cx: &mut LeaderContext) {
         let pages = self.by_connection.remove(&connection).unwrap_or_default();
         cx.local.clients.count_pages(connection, -(pages.len() as isize));
-        cx.local
-            .clients
-            .count_pinned(connection, -pages.iter().map(|page| page.charged as isize).sum::<isize>());
+        for page in &pages {
+            cx.local.clients.count_pinned(page.reply_to.pinner(), -(page.charged as isize));
+        }
         for slot in pages.iter().filter_map(PageCall::slot) {
             cx.state.table.unpin(slot);
         }

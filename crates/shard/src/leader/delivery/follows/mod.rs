@@ -141,7 +141,7 @@ impl Follows {
             wait: Wait::Job,
             charged: (FOLLOW_BYTES + key.name.len()) as u32,
         };
-        cx.local.clients.count_pinned(reply_to.connection, follow.charged as isize);
+        cx.local.clients.count_pinned(reply_to.pinner(), follow.charged as isize);
         self.all.insert(id, follow);
         if asked.window != 0 {
             self.standing.insert((reply_to.connection, reply_to.number), id);
@@ -165,7 +165,7 @@ impl Follows {
         let Follow { slot, deadline, current_at, .. } = *follow;
         // The follows of one channel share its record. One more pin may be that of this follow's query.
         let share = cx.state.table.slot_bytes(slot) / (cx.state.table.pins(slot) - 1).max(1);
-        if !cx.recharge(id.connection, &mut follow.charged, FOLLOW_BYTES + share) {
+        if !cx.recharge(follow.reply_to.pinner(), &mut follow.charged, FOLLOW_BYTES + share) {
             return self.refuse(id, lacks_memory(Code::Overloaded), cx);
         }
         let record = cx.state.record(slot);
@@ -354,7 +354,7 @@ impl Follows {
         }
         table.unpin(follow.slot);
         cx.local.clients.count_follows(id.connection, -1);
-        cx.local.clients.count_pinned(id.connection, -(follow.charged as isize));
+        cx.local.clients.count_pinned(follow.reply_to.pinner(), -(follow.charged as isize));
         follow.reply_to
     }
 
