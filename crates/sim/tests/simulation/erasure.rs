@@ -210,6 +210,15 @@ fn a_name_that_a_handle_kept_through_one_pass_goes_in_the_next() {
 }
 
 #[test]
+fn a_stream_s_name_has_gone_when_an_erasure_just_after_its_deletion_ends() {
+    play_briefly(|world, client| {
+        stream_and_delete(world, client, &secret());
+        world.erase(client);
+        assert_eq!(disks_with_name(world), 0);
+    });
+}
+
+#[test]
 fn a_handle_that_has_outlived_its_channel_and_a_restart_is_erased() {
     play_briefly(|world, client| {
         stream_and_delete(world, client, &secret());
