@@ -337,6 +337,8 @@ mod tests {
                 expected_last,
                 expected_generation,
                 expected_life: expected_life.unwrap_or(0),
+                removes: Default::default(),
+                not_after: 0,
                 effects: suspension.map(|span| wire::Effects { group: Some(wire::effects::Group::SuspendFor(span)), trim_through: None }),
                 expected_unread: unread.map(|(life, seq)| Position::new(life, seq)),
                 mode,
@@ -346,6 +348,7 @@ mod tests {
                 form: Some(form.clone()),
                 order: order.clone().into(),
                 producer: producer.map(|(id, epoch, seq)| wire::Producer { id: id.into(), epoch, seq }),
+                ..wire::Append::default()
             };
             let (key, mut bytes) = (Key { topic: TopicId(3), name: b"chat" }, Vec::new());
             Append::encode(&mut bytes, key, GroupId(5), 7, &call);

@@ -207,13 +207,21 @@ async def _handle(
 
 def _is_outage(client: PoolClient, error: BaseException) -> bool:
     """Whether the client's cluster is to blame. A quota or a pace may be the job's own doing."""
-    return any(
-        isinstance(it, (Refused, Unknown))
-        and it._origin == id(client._engine)
-        and is_transient(it)
-        and it.code not in (Code.QUOTA_EXCEEDED, Code.LIMIT_REACHED)
-        for it in (error, error.__cause__)
-    )
+    errors, seen = [error], set()
+    while errors:
+        it = errors.pop()
+        if id(it) in seen:
+            continue
+        seen.add(id(it))
+        if isinstance(it, (Refused, Unknown)) and it._origin == id(client._engine):
+            code = it._caused_by or it.code
+            if is_transient(Unknown(code)) and code != Code.QUOTA_EXCEEDED:
+                return True
+        # Python 3.10 has exception groups only from other packages.
+        members = getattr(it, "exceptions", None)
+        causes = (it.__cause__, *(members if isinstance(members, tuple) else ()))
+        errors += [cause for cause in causes if isinstance(cause, BaseException)]
+    return False
 
 
 async def _fail(client: PoolClient, loan: Loan, reason: str) -> None:

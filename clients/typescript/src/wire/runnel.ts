@@ -676,6 +676,8 @@ export interface Append {
   expectedGeneration?: bigint | undefined;
   effects: Effects | undefined;
   expectedLife: bigint;
+  removes: Uint8Array;
+  notAfter: bigint;
 }
 
 export const Append_Mode = { ANY: "ANY", EXISTING: "EXISTING", NEW: "NEW" } as const;
@@ -1466,6 +1468,7 @@ export interface Error {
   message: string;
   replacedBy?: bigint | undefined;
   retryAfter?: number | undefined;
+  causedBy?: Code | undefined;
 }
 
 function createBaseClientFrame(): ClientFrame {
@@ -5002,6 +5005,8 @@ function createBaseAppend(): Append {
     expectedGeneration: undefined,
     effects: undefined,
     expectedLife: 0n,
+    removes: new Uint8Array(0),
+    notAfter: 0n,
   };
 }
 
@@ -5048,6 +5053,15 @@ export const Append: MessageFns<Append> = {
         throw new globalThis.Error("value provided for field message.expectedLife of type uint64 too large");
       }
       writer.uint32(248).uint64(message.expectedLife);
+    }
+    if (message.removes.length !== 0) {
+      writer.uint32(258).bytes(message.removes);
+    }
+    if (message.notAfter !== 0n) {
+      if (BigInt.asUintN(64, message.notAfter) !== message.notAfter) {
+        throw new globalThis.Error("value provided for field message.notAfter of type uint64 too large");
+      }
+      writer.uint32(264).uint64(message.notAfter);
     }
     return writer;
   },
@@ -5159,6 +5173,22 @@ export const Append: MessageFns<Append> = {
             }
 
             message.expectedLife = reader.uint64() as bigint;
+            continue;
+          }
+          case 32: {
+            if (tag !== 258) {
+              break;
+            }
+
+            message.removes = reader.bytes();
+            continue;
+          }
+          case 33: {
+            if (tag !== 264) {
+              break;
+            }
+
+            message.notAfter = reader.uint64() as bigint;
             continue;
           }
         }
@@ -8728,7 +8758,7 @@ export const ReplicaStatus: MessageFns<ReplicaStatus> = {
 };
 
 function createBaseError(): Error {
-  return { code: Code.UNSPECIFIED, message: "", replacedBy: undefined, retryAfter: undefined };
+  return { code: Code.UNSPECIFIED, message: "", replacedBy: undefined, retryAfter: undefined, causedBy: undefined };
 }
 
 export const Error: MessageFns<Error> = {
@@ -8747,6 +8777,9 @@ export const Error: MessageFns<Error> = {
     }
     if (message.retryAfter !== undefined) {
       writer.uint32(32).uint32(message.retryAfter);
+    }
+    if (message.causedBy !== undefined) {
+      writer.uint32(40).int32(codeToNumber(message.causedBy));
     }
     return writer;
   },
@@ -8794,6 +8827,14 @@ export const Error: MessageFns<Error> = {
             }
 
             message.retryAfter = reader.uint32();
+            continue;
+          }
+          case 5: {
+            if (tag !== 40) {
+              break;
+            }
+
+            message.causedBy = codeFromJSON(reader.int32());
             continue;
           }
         }

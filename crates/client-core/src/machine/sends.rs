@@ -13,7 +13,7 @@ use crate::agenda::{CallId, ConnectionId, Ending, Timer};
 use crate::call::Call;
 use crate::connection::Haste;
 use crate::outcome::{Failure, Reply};
-use crate::pipelines::{ChannelKey, Place, Slot};
+use crate::pipelines::{ChannelKey, Place, Sender, Slot};
 use crate::session::State;
 use crate::time::Instant;
 
@@ -21,8 +21,13 @@ use crate::time::Instant;
 const ANSWER_MARGIN: Duration = Duration::from_millis(500);
 
 impl Machine {
-    /// The application has been given a call's ending. After a send is refused, the machine refuses all new
-    /// sends to that channel until it hears this of the send, or of one that was refused because of it.
+    /// Says who makes the sends that follow. A driver that never calls this has one task.
+    pub fn name_sender(&mut self, sender: Sender) {
+        self.sender = sender;
+    }
+
+    /// The application has been given a call's ending. After a send is refused, the machine refuses all new sends to that
+    /// channel until it hears this of a send that was refused with it, and a [sender's](Self::name_sender) until that is one of its own.
     pub fn handle_reported(&mut self, call: CallId) {
         self.pipelines.forget_refusal(call, true);
     }
@@ -39,7 +44,15 @@ impl Machine {
     pub(super) fn enqueue_send(&mut self, now: Instant, shard: ShardId, call: Box<Call>) {
         if self.sessions.get(&shard).is_some_and(|it| it.throttle.holds_back(now, it.sends_in_flight())) {
             let (id, previous) = self.note_throttled(shard, &call);
-            self.session(shard).throttle.insert(now, id, previous, call);
+            let throttle = &mut self.sessions.get_mut(&shard).expect("it has just been asked").throttle;
+            // It may have waited for a query of its channel, while other channels' sends came here.
+            if throttle.is_late(id) {
+                let sends = self.pipelines.sends(&ChannelKey::of(&call)).expect("it is one of them");
+                let earlier = sends.range(..sends.partition_point(|slot| slot.id < id));
+                throttle.insert_late(now, id, earlier.rev().map(|slot| slot.id), call);
+            } else {
+                throttle.insert(now, id, previous, call);
+            }
         } else {
             self.enqueue(now, shard, call);
         }
@@ -81,8 +94,10 @@ impl Machine {
             _ => None,
         };
         let has_succeeded = matches!(ending, Ending::Done(Ok(_)));
+        let mut caused_by = None;
         if let (Ending::Done(Err(Failure::Unknown(error))), Some(caller)) = (&ending, call.caller) {
             self.pipelines.watch(ChannelKey::of(call), caller.id, error);
+            caused_by = Some(error.code);
         }
         self.tell_caller(call, ending);
         if let Some(cause) = refusal {
@@ -103,9 +118,11 @@ impl Machine {
                     .wire
                     .previous = 0;
             }
-            Place::Throttled(shard) if !has_succeeded => {
-                let later = self.take_throttled(shard, next.id);
-                self.give_up(&later, Code::EarlierSendRefused.into());
+            // A machine that has closed ends them all by itself.
+            Place::Unrouted if self.phase == Phase::Closed => {}
+            Place::Throttled(_) | Place::Unrouted if !has_succeeded => {
+                let later = self.take_send(next);
+                self.give_up(&later, Error { caused_by, ..Code::EarlierSendRefused.into() });
             }
             _ => {}
         }
@@ -208,18 +225,13 @@ impl Machine {
     }
 
     /// Takes a send from wherever it is kept.
-    fn take_send(&mut self, slot: Slot) -> Box<Call> {
+    pub(super) fn take_send(&mut self, slot: Slot) -> Box<Call> {
         match slot.place {
             Place::Numbered(shard, number) => {
                 self.withdraw(shard, number).expect("a numbered send is in its session")
             }
             Place::Throttled(shard) => self.take_throttled(shard, slot.id),
-            Place::Unrouted => {
-                let call = self.unrouted.remove(&slot.id).expect("the send is unrouted");
-                let deadline = call.caller.expect("only the application makes sends").deadline;
-                self.agenda.cancel(deadline, Timer::Unrouted(slot.id));
-                call
-            }
+            Place::Unrouted => self.take_unrouted(slot.id).expect("the send is unrouted"),
         }
     }
 }

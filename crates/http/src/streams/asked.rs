@@ -9,8 +9,8 @@ use axum::http::{HeaderMap, HeaderName, Method, StatusCode, Uri};
 use percent_encoding::percent_decode_str;
 use runnel_auth::{Action, Scope};
 use runnel_client::wire::Payer;
-use runnel_client::{Bytes, Channel, Error};
-use runnel_node::audit::Purpose;
+use runnel_client::{Bytes, Channel, Code, Error};
+use runnel_node::audit::{Act, Purpose};
 use runnel_proto::name;
 
 use super::caller::Caller;
@@ -103,6 +103,8 @@ impl Asked {
             }
             _ => self.caller.check(action, scope),
         };
+        let verdict =
+            verdict.and_then(|()| self.caller.check_output(&self.topic, &self.name, &self.config.vitals));
         if action != Action::Send || verdict.is_err() {
             self.report(action, verdict.as_ref().err());
         }
@@ -123,14 +125,29 @@ impl Asked {
 
     /// The channel that a line of a batch names, if the caller may send to it. Each refusal goes to the audit log.
     pub fn channel_of_line(&self, topic: &Bytes, name: &Bytes) -> Result<Channel, Problem> {
-        self.caller.check(Action::Send, Scope::Channel(topic, name)).inspect_err(|error| {
-            let origin =
-                Origin { subject: self.caller.subject(), address: self.exchange.address, via: "http" };
-            let act = audited::act(&self.method, self.family, (topic, name), &[]);
-            audit::report(&self.config, origin, act, Some(error));
-        })?;
+        let verdict = self.caller.check(Action::Send, Scope::Channel(topic, name));
+        verdict.and_then(|()| self.caller.check_output(topic, name, &self.config.vitals)).inspect_err(
+            |error| {
+                let origin =
+                    Origin { subject: self.caller.subject(), address: self.exchange.address, via: "http" };
+                let act = audited::act(&self.method, self.family, (topic, name), &[]);
+                audit::report(&self.config, origin, act, Some(error));
+            },
+        )?;
         let channel = Channel::new(name.clone()).in_topic(topic.clone());
         Ok(self.caller.payer().iter().fold(channel, Channel::on_behalf_of))
+    }
+
+    /// Refuses a batch of which no line could be allowed, before its body takes any room.
+    pub fn check_sends_anywhere(&self) -> Result<(), Problem> {
+        if self.caller.sends_anywhere() {
+            return Ok(());
+        }
+        let error = Error::new(Code::Forbidden, "the access token may send to no channel");
+        let origin = Origin { subject: self.caller.subject(), address: self.exchange.address, via: "http" };
+        let act = audited::act(&self.method, self.family, (&[], &[]), &[]);
+        audit::report(&self.config, origin, Act { topic: None, channel: None, ..act }, Some(&error));
+        Err(error.into())
     }
 
     /// Refuses the headers and parameters that a batch's sender would take to apply to its lines.

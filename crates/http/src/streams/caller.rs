@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use runnel_auth::{Action, Grants, Scope, Verifier};
 use runnel_client::Error;
 use runnel_client::wire::Payer;
-use runnel_node::SubjectId;
+use runnel_node::{SubjectId, Vitals};
 
 use crate::access;
 
@@ -28,12 +28,23 @@ impl Caller {
         self.0.as_ref().map_or(Ok(()), |(_, grants)| grants.check_consume(group, scope))
     }
 
+    pub fn check_output(&self, topic: &[u8], name: &[u8], vitals: &Vitals) -> Result<(), Error> {
+        // A node that has yet to hear of the topic cannot say that it is a plain one.
+        let holds_turns = || vitals.cluster().topic(topic).is_none_or(|it| it.holds_turns);
+        self.0.as_ref().map_or(Ok(()), |(_, grants)| grants.check_output(topic, name, holds_turns))
+    }
+
     pub fn administers(&self, scope: Scope) -> bool {
         self.0.as_ref().is_none_or(|(_, grants)| grants.allows(Action::Admin, scope))
     }
 
     pub fn consumes_in_any_group(&self, scope: Scope) -> bool {
         self.0.as_ref().is_none_or(|(_, grants)| grants.consumes_in_any_group(scope))
+    }
+
+    pub fn sends_anywhere(&self) -> bool {
+        let sends = |action| matches!(action, Action::Send | Action::Admin);
+        self.0.as_ref().is_none_or(|(_, grants)| grants.all.iter().any(|grant| sends(grant.action)))
     }
 
     pub fn subject(&self) -> Option<&str> {

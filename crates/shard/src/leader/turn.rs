@@ -58,6 +58,7 @@ impl Leading<'_> {
 
     /// Call after applying. `unanimous` says whether every member has confirmed an entry of this term.
     pub fn applied(&mut self, unanimous: impl FnOnce() -> bool) {
+        self.parts.rations.review(&self.cx);
         if !self.cx.term.has_caught_up(self.cx.state.summary.index) {
             return;
         }

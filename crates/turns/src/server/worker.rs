@@ -24,14 +24,14 @@ use runnel_proto::wire::append::Mode;
 use runnel_proto::wire::{Append, Effects, Message, Producer, Send as Outgoing, effects};
 use runnel_proto::{Code, Position};
 
-use super::attempt::Handler;
+use super::attempt::{CLEANUP, Handler};
 use super::draft::{Ending, piece_bytes};
 use super::pieces::Pieces;
 use super::suspects::Suspicion;
 use super::{Server, outputs};
 use crate::conversation::writes::MAX_RACES;
 use crate::conversation::{Conversation, RECALL_PATIENCE, Want, index, removal};
-use crate::feed::Feed;
+use crate::feed::{Feed, deletion};
 use crate::gaps::Since;
 use crate::io::{Event, Loan, outgoing, race, refused, unless};
 use crate::json::Object;
@@ -127,6 +127,8 @@ pub(super) struct Worker<'a> {
     is_exact: bool,
     /// The `seq` of the last turn that this worker has reported to the feed.
     reported: u64,
+    /// The same for the record of a trim.
+    reported_trim: u64,
     /// Whether the transcript is from the client's memory, and the broker has yet to confirm it.
     is_unconfirmed: bool,
 }
@@ -150,10 +152,13 @@ pub(super) async fn run(server: &Server, loan: Loan) {
         has_recorded_answer: false,
         is_exact: false,
         reported: 0,
+        reported_trim: loan.held.committed.seq,
         is_unconfirmed: false,
     };
-    let outcome = race(worker.work(), pulse.keep_beating()).await;
-    worker.wind_up().await;
+    let left = || Err(refused(Code::Closed, "the server is stopping"));
+    let leaving = server.is_leaving.until(|is_leaving| is_leaving.then(left));
+    let outcome = race(worker.work_unless_deleted(), race(pulse.keep_beating(), leaving)).await;
+    worker.abandon_attempt().await;
     if let Err(failure) = outcome {
         return worker.give_up(failure).await;
     }
@@ -178,6 +183,30 @@ async fn trim(topic: &Topic, name: &str, keep: Option<u64>) {
 impl Worker<'_> {
     pub(super) fn token(&self) -> u64 {
         self.loan.held.token.0
+    }
+
+    async fn work_unless_deleted(&mut self) -> Outcome<()> {
+        let failure = match self.work().await {
+            Err(failure) if failure.code() == Code::ChannelClosed => failure,
+            outcome => return outcome,
+        };
+        self.wind_up().await;
+        match Box::pin(deletion::outlast(&self.server.topic, &self.loan.name, true)).await? {
+            true => Err(refused(Code::LoanEnded, "the conversation has been deleted")),
+            false => Err(failure),
+        }
+    }
+
+    /// Is refused with `CHANNEL_CLOSED` if the records end with a deletion's point of no return.
+    pub(super) async fn heed_deletion(&self) -> Outcome<()> {
+        let Conversation { topic, transcript, .. } = &self.conversation;
+        if transcript.ends_with_deletion() {
+            let info = topic.io.inspect(self.conversation.channel()).await?;
+            if deletion::is_closed(&info) || info.last.is_none_or(|it| it.life != transcript.position.life) {
+                return Err(refused(Code::ChannelClosed, "the conversation is being deleted"));
+            }
+        }
+        Ok(())
     }
 
     async fn work(&mut self) -> Outcome<()> {
@@ -232,6 +261,7 @@ impl Worker<'_> {
         if self.conversation.transcript.position.life != self.committed.life {
             return Err(refused(Code::LoanEnded, "the conversation has been deleted"));
         }
+        self.heed_deletion().await?;
         // The sender that has asked for room waits for the commit.
         if self.conversation.transcript.full_seq > self.committed.seq {
             trim(topic, &self.loan.name, settings.keep).await;
@@ -327,6 +357,7 @@ impl Worker<'_> {
     async fn start(&mut self) -> Outcome<Option<Turn>> {
         let (topic, name, token) = (&self.server.topic, &self.loan.name, self.token());
         let (mut races, mut foreign_epoch) = (0, 0);
+        self.await_last_usage().await?;
         loop {
             self.settle_interrupts().await?;
             let (transcript, now) = (&self.conversation.transcript, self.moment().await?);
@@ -359,8 +390,14 @@ impl Worker<'_> {
             }
             // Workers never commit an unfinished turn's message, so somebody has skipped this one.
             let halt = turn.halt.or((turn.seq <= self.loan.held.committed.seq).then_some(Status::Failed));
+            let mut answer = (&turn.answer, turn.recorded);
             let record = match halt {
-                Some(status) => Ending::halted(status).to_record(&turn.id, turn.resumed, Since::default()),
+                Some(status) => {
+                    let end;
+                    (end, answer) =
+                        Ending::halted(status).to_record_of(&turn, answer, turn.resumed, Since::default());
+                    end
+                }
                 None => {
                     if self.suspicion.is_none() {
                         self.suspicion = Some(Suspicion::admit(self.server, name, &turn, self.failures()));
@@ -386,9 +423,7 @@ impl Worker<'_> {
             let was_queued = halt.is_none() && turn.attempt == 0 && position.seq > turn.seq;
             let recorded = match was_queued {
                 true => self.record_with_content(record, &turn, conditions).await,
-                false => {
-                    self.record_answer(record, (&turn.answer, turn.recorded), &turn.usage, conditions).await
-                }
+                false => self.record_answer(record, answer, &turn.usage, conditions).await,
             };
             if unless(&[Code::WrongPosition], recorded)?.is_some() {
                 // A stop may have come first. Readers then ignore the `start`, unless the turn was running.
@@ -416,6 +451,22 @@ impl Worker<'_> {
                 return Ok(None);
             }
         }
+    }
+
+    /// A skip takes a running turn from its worker, which may be alive. That one stores its usage once its handler has cleaned up.
+    async fn await_last_usage(&mut self) -> Outcome<()> {
+        let (io, given_up_at) = (&self.loan.io, self.loan.io.now() + CLEANUP + SETBACK);
+        let is_due = |turn: &Turn| {
+            turn.status == Status::Running && turn.halt == Some(Status::Failed) && !turn.is_abandoned
+        };
+        while self.conversation.transcript.current().is_some_and(is_due) {
+            let news = self.loan.news_after(self.conversation.transcript.position);
+            if io.within(given_up_at.saturating_duration_since(io.now()), news).await.transpose()?.is_none() {
+                break;
+            }
+            self.conversation.catch_up().await?;
+        }
+        Ok(())
     }
 
     /// Appends a queued turn's first `start` with a copy of its content, so that a trim of the turns before it can take
@@ -505,7 +556,7 @@ impl Worker<'_> {
         let append = self.fenced(append);
         let appended = match self.handler {
             Some(_) => self.loan.io.append_patiently(self.conversation.channel(), append).await?,
-            None => self.conversation.append(append).await?,
+            None => self.conversation.append_at_once(append).await?,
         };
         (self.conversation.generation, self.is_unconfirmed) = (appended.generation, false);
         self.next_seq += 1;
@@ -522,6 +573,7 @@ impl Worker<'_> {
                 false => reread.insert(Conversation::loaded(topic, &self.loan.name, Want::Last(0)).await?),
             };
             self.reported = feed.report(conversation, self.loan.held.committed.seq, self.reported).await?;
+            self.reported_trim = feed.report_trim(conversation, self.reported_trim).await?;
         }
         Ok(())
     }
@@ -545,6 +597,7 @@ impl Worker<'_> {
 
     /// Commits everything before the message of the oldest unfinished turn.
     async fn commit(&mut self) -> Outcome<()> {
+        self.heed_deletion().await?;
         self.report().await?;
         let transcript = &self.conversation.transcript;
         let seq = transcript.current().map_or(transcript.position.seq, |turn| turn.seq - 1);
@@ -580,7 +633,9 @@ impl Worker<'_> {
 
     async fn give_up(&self, failure: Failure) {
         let (topic, name, code) = (&self.server.topic, &self.loan.name, failure.code());
-        if !self.outputs.is_empty() && (self.loan.is_lost() || code == Code::NoSuchChannel) {
+        if !self.outputs.is_empty()
+            && (self.loan.is_lost() || matches!(code, Code::NoSuchChannel | Code::LoanEnded))
+        {
             self.release_if_deleted().await;
         }
         if self.loan.is_lost() || HANDOVERS.contains(&code) {
