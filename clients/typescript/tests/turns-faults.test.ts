@@ -78,6 +78,7 @@ for (const [first, signal, second] of TAKEOVERS) {
     let { url } = old;
     const devices = Array.from({ length: CONVERSATIONS }, (_, index) => open(t, `c${index}`, () => url));
     const allHave = (word: string) => devices.every((device) => device.turns[0]?.text.includes(word));
+    const began = performance.now();
     for (const [index, device] of devices.entries()) {
       await device.send({ resume: index % 2 === 0, echo: AWKWARD });
       await device.send({ words: 1, postpone: 100 });
@@ -86,11 +87,14 @@ for (const [first, signal, second] of TAKEOVERS) {
 
     ({ url } = await startServer(t, second, "new", topic));
     old.child.kill(signal);
+    // A stop would keep the earlier answer while that is the longer. A word takes about 20 ms.
+    const mostOldWords = (performance.now() - began) / 15;
     await until(() => allHave("new:"));
     if (signal === "SIGSTOP") {
       old.child.kill("SIGCONT");
       await until(() => old.count("ended") === CONVERSATIONS);
     }
+    await until(() => devices.every((device) => wordsOf(device).length > mostOldWords));
     await Promise.all(devices.map((device) => device.stop()));
     await until(() => devices.every((device) => !device.current));
 
