@@ -891,6 +891,28 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [4616](4616-a-wait-dropped-the-step-beside-it.md) A wait dropped the step beside it.
 - [4617](4617-a-stop-crashed-a-typescript-server.md) A stop crashed a TypeScript server.
 - [4618](4618-a-large-result-repeated-its-step.md) A large result repeated an HTTP handler's step for ever.
+- [4560](4560-streams-and-dying-workers-stopped-erasure.md) While answers were streamed and deleted, or workers died in channels that expire, no node finished an erasure.
+- [4562](4562-a-purged-name-stayed-in-an-index-or-a-lease.md) A purge left names in a folder's index and under a worker's lease, and a failing bucket held up `cluster erase`.
+- [4563](4563-commands-destroyed-more-than-they-were-told.md) `channel purge user1` took `user12`, an erasure took the feed's events, and a topic was deleted without a yes.
+- [4564](4564-a-name-hid-reads-and-a-consumer-changed-a-topic.md) A client named `metrics` had no lines in the audit log, and a `consume` token could mark any topic for turns.
+- [4565](4565-a-salvage-s-record-stopped-restores.md) A salvage without the archive's key, or one that was never ordered, had every later restore refused.
+- [4566](4566-releases-did-not-see-each-other-s-backups.md) An undone upgrade's backup passed for the newest, and `34fe1255` restored past later backups and erasures.
+- [4567](4567-a-restore-lost-what-its-plan-had-not-named.md) With `--accept-data-loss`, files that vanished after the plan became damaged messages in silence.
+- [4568](4568-replaced-machines-went-on-serving.md) After a restore onto other addresses, the old machines came back and acknowledged messages.
+- [4690](4690-a-query-saw-its-client-s-later-calls.md) A query saw its client's later calls.
+- [4691](4691-one-task-s-look-freed-another-s-sends.md) One task's look at a refusal freed another's sends.
+- [4692](4692-commands-committed-a-pipe-s-buffer.md) Commands committed a pipe's buffer.
+- [4693](4693-consume-ended-as-refused-after-a-commit.md) `consume` ended as refused after it had committed.
+- [4694](4694-the-tail-command-followed-any-generation.md) `runnel tail` followed any generation.
+- [4695](4695-a-batch-hid-failed-lines.md) A batch hid its failed lines, and stored behind them.
+- [4696](4696-text-was-cut-inside-characters.md) Text was cut inside characters.
+- [4697](4697-a-streaming-body-was-no-ordinary-writer.md) A streaming body was no ordinary writer.
+- [4698](4698-one-subject-filled-the-room-for-batches.md) One subject filled the room for batches.
+- [4699](4699-a-damaged-cache-stopped-go-clients.md) A damaged cache stopped every Go client.
+- [4700](4700-the-manual-s-npm-command-failed.md) The manual's npm command failed.
+- [4701](4701-a-reader-waited-two-timeouts.md) A reader waited two timeouts, and a step still does.
+- [4702](4702-a-busy-inbox-bore-its-thread-s-overload.md) A busy inbox bore its thread's overload.
+- [4705](4705-the-retrying-fetch-never-ended.md) The retrying fetch never ended behind a refused append.
 - [4500](4500-the-proxy-waited-for-the-end.md) A test's proxy waited for a connection to end.
 - [4501](4501-a-reckoning-lowered-the-latest-bound.md) A reckoning lowered the latest bound on the time.
 - [4502](4502-a-page-copied-all-unsaved-records.md) Each page of a listing copied all unsaved records.
@@ -904,3 +926,5 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [4510](4510-a-backup-revived-expired-channels.md) A quiet shard's backup revived channels that had expired.
 - [4511](4511-an-upload-in-a-failover-lost-its-holds.md) An upload during a failover lost its client's holds.
 - [4512](4512-a-backlog-kept-a-shard-from-opening.md) A backlog kept a client from opening a shard.
+- [4513](4513-a-roll-deleted-a-pod-beside-an-evicted-one.md) A roll deleted a pod while another was being evicted.
+- [4514](4514-a-read-began-early-before-the-roll-call.md) A read began early just after its leader's clock was set.

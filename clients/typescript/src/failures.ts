@@ -6,10 +6,27 @@
  */
 
 import type { Driver } from "./driver.js";
-import { Refused } from "./errors.js";
+import { Refused, ignore } from "./errors.js";
 import { collectGarbageIfAffordable } from "./garbage.js";
 
 const SWEEP_MS = 250;
+
+let stretches = 0;
+let isInStretch = false;
+const endStretch = () => void (isInStretch = false);
+
+/**
+ * Names the stretch of code that is making a send. JavaScript has no names for tasks, so only the sends of one stretch are taken
+ * for one task's. A stretch ends when a send is awaited, and with the microtasks that were due when it began.
+ */
+export function currentStretch(): number {
+  if (!isInStretch) {
+    isInStretch = true;
+    stretches++;
+    queueMicrotask(endStretch);
+  }
+  return stretches;
+}
 
 /** The promise of a send. It notes when the application is given its failure. */
 export class SendPromise<T> extends Promise<T> {
@@ -35,6 +52,17 @@ export class SendPromise<T> extends Promise<T> {
   }
 }
 
+// `await` and `then` read this at once, whereas `await` calls `then` only after other tasks have had a turn.
+Object.defineProperty(SendPromise.prototype, "constructor", { get: () => (endStretch(), SendPromise) });
+
+/** A call need not be awaited at once, or at all, so its failure must not end the process. */
+export function markHandled(promise: Promise<unknown>): void {
+  const wasInStretch = isInStretch;
+  // A subclass would take its own `then` for the application's.
+  void Promise.prototype.then.call(promise, undefined, ignore);
+  isInStretch = wasInStretch;
+}
+
 export class Failures {
   /** By the call's id. */
   readonly #unseen = new Map<number, WeakRef<object>>();
@@ -44,12 +72,22 @@ export class Failures {
   hasWarned = false;
   /** Whether a send has been refused because of an earlier one, since the collector was last run. */
   #hasBlocked = false;
+  /** Whether the application has looked at a failure since the last sweep. */
+  #isLooking = false;
   #isClosed = false;
 
   constructor(private readonly engine: Pick<Driver, "commands" | "flushSoon">) {}
 
   get areAllSeen(): boolean {
     return !this.#unseen.size;
+  }
+
+  /**
+   * Whether failures may be waiting only for the collector. Not while the application looks at some, since a task that
+   * tries again after each refusal must then let the others have a turn, in which they can look at theirs.
+   */
+  get awaitsCollection(): boolean {
+    return !this.areAllSeen && !this.#isLooking;
   }
 
   watch(call: number, promise: SendPromise<unknown>, error: unknown): void {
@@ -59,6 +97,7 @@ export class Failures {
     this.#collected.register(promise, call);
     promise.onSeen = () => {
       if (!this.#unseen.delete(call)) return;
+      this.#isLooking = !this.areAllSeen;
       this.engine.commands.seen(call);
       this.engine.flushSoon();
     };
@@ -79,6 +118,7 @@ export class Failures {
 
   #sweep(): void {
     this.#timer = undefined;
+    this.#isLooking = false;
     // The collector may not run by itself for hours, and until then every send to the channel is lost. This comes
     // before `deref`, because a promise that has been looked up survives until the next task.
     if (this.hasWarned && this.#hasBlocked && collectGarbageIfAffordable()) this.#hasBlocked = false;

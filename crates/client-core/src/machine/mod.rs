@@ -2,7 +2,7 @@
 //!
 //! Its other methods are grouped by what they concern: `transport` turns bytes into events and requests
 //! into bytes, `routing` keeps each session open at its shard's leader, `calls` sees each call to its
-//! one ending, `sends` keeps each channel's sends in order, `room` has senders wait, `writers` streams sends,
+//! one ending, `order` keeps changes behind earlier queries, `sends` keeps each channel's sends in order, `room` has senders wait, `writers` streams sends,
 //! `tails` streams reads, `holds` looks after deliveries, `merging` after commits, `pools` after members and their loans, and `bearer` after
 //! the access token. `hosts` has what only drivers in other languages need.
 
@@ -12,6 +12,7 @@ mod holds;
 mod hosts;
 mod isolation;
 mod merging;
+mod order;
 mod pools;
 mod room;
 mod routing;
@@ -43,7 +44,7 @@ use super::connection::{Haste, SWEEP, Sweeps};
 use super::connections::Connections;
 use super::hold::Hold;
 use super::member::{Member, Terms};
-use super::pipelines::Pipelines;
+use super::pipelines::{Pipelines, Sender};
 use super::salt::Salt;
 use super::session::{Session, State};
 use crate::sessions::Sessions;
@@ -125,14 +126,19 @@ pub struct Machine {
     /// How many sweeps in a row have found a shard that is needed and not open.
     stuck_sweeps: u32,
     sweeps: Sweeps,
+    /// When the client began, or last went on after it had been kept from running.
+    running_since: Instant,
     cluster: Option<Arc<Cluster>>,
     /// A node has been asked for a newer one since the last sweep.
     has_asked: bool,
     leaders: BTreeMap<ShardId, Leader>,
     sessions: Sessions,
-    /// Calls that wait for the cluster's description.
+    /// Calls that wait for the cluster's description, or for an earlier query of their channel.
     unrouted: BTreeMap<CallId, Box<Call>>,
+    order: order::Order,
     pipelines: Pipelines,
+    /// Who makes the next sends, apart from writers'.
+    sender: Sender,
     pressure: Pressure<ConnectionId, CallId>,
     room_waiters: BTreeMap<CallId, RoomWaiter>,
     has_room_timer: bool,
@@ -141,6 +147,8 @@ pub struct Machine {
     tails: foldhash::HashMap<TailId, Tail>,
     commits: Commits,
     last_call: u64,
+    /// The latest call to get a number, unless that was the machine's own.
+    last_numbered: Option<CallId>,
     queued: Queued,
     /// The sessions' count of retries, which is kept when closing drops them.
     retries_before_closing: u64,
@@ -175,12 +183,15 @@ impl Machine {
             foreign_addresses: BTreeSet::new(),
             stuck_sweeps: 0,
             sweeps: Sweeps::new(now, Duration::ZERO),
+            running_since: now,
             cluster: None,
             has_asked: false,
             leaders: BTreeMap::new(),
             sessions: Sessions::default(),
             unrouted: BTreeMap::new(),
+            order: order::Order::default(),
             pipelines: Pipelines::default(),
+            sender: Sender::Task(0),
             pressure: Pressure::default(),
             room_waiters: BTreeMap::new(),
             has_room_timer: false,
@@ -188,6 +199,7 @@ impl Machine {
             tails: foldhash::HashMap::default(),
             commits: Commits::default(),
             last_call: 0,
+            last_numbered: None,
             queued: Queued::default(),
             retries_before_closing: 0,
             holds: Slab::new(),
@@ -227,12 +239,13 @@ impl Machine {
     pub fn handle_timeout(&mut self, now: Instant) {
         let lateness = self.poll_timeout().map_or(Duration::ZERO, |due| now.saturating_duration_since(due));
         if lateness > SWEEP {
+            self.running_since = now;
             self.excuse_pause(lateness);
         }
         while let Some(timer) = self.agenda.next_due(now) {
             match timer {
                 Timer::Deadline(shard, number) => self.expire(now, shard, number),
-                Timer::Unrouted(id) => self.expire_unrouted(id),
+                Timer::Unrouted(id) => self.expire_unrouted(now, id),
                 Timer::Throttled(shard, id) => self.expire_throttled(shard, id),
                 Timer::Unpause(shard) => self.release_sends(now, shard),
                 Timer::Room => self.poll_room(now),
@@ -255,6 +268,7 @@ impl Machine {
                 Timer::Abort => self.abort(),
             }
         }
+        self.advance_lines(now);
     }
 
     /// Refuses new calls, ends the follows that wait, leaves every pool and detaches every hold. [`Output::Closed`] follows once the
@@ -302,6 +316,7 @@ impl Machine {
         }
         self.retries_before_closing = self.stats().retries;
         self.sessions.clear();
+        self.order = order::Order::default();
         self.agenda.cancel_all();
         self.agenda.emit(Output::Closed);
     }

@@ -123,7 +123,7 @@ async fn consume_commits_what_it_printed_and_the_next_one_resumes_there() {
     assert_eq!(displaced.read_until("\n"), "3\n");
     until("it has committed", async || shell.unread("chat").await == 0).await;
     let mut newest = Running::start(&mut shell.command("consume chat --raw"));
-    displaced.end().await.failed(REFUSED, "DISPLACED");
+    displaced.end().await.failed(1, "DISPLACED");
 
     shell.run("send chat 4").await.ok();
     assert_eq!(newest.read_until("\n"), "4\n");
@@ -430,7 +430,7 @@ async fn an_operator_creates_lists_changes_and_deletes_topics() {
     shell.run("send job hello --topic jobs").await.ok();
     assert_eq!(shell.run("consume job -t jobs -g agent -n 1 --raw").await.ok(), "hello\n");
     shell.run("consume job -t jobs").await.failed(REFUSED, "UNKNOWN_GROUP");
-    shell.run("topic delete jobs").await.ok();
+    shell.run("topic delete jobs --yes").await.ok();
     let left = shell.run("topic list --json").await.json_lines();
     assert_eq!(left.iter().map(|topic| &topic["name"]).collect::<Vec<_>>(), ["default", "streams"]);
 }
