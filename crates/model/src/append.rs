@@ -337,8 +337,6 @@ mod tests {
                 expected_last,
                 expected_generation,
                 expected_life: expected_life.unwrap_or(0),
-                removes: Default::default(),
-                not_after: 0,
                 effects: suspension.map(|span| wire::Effects { group: Some(wire::effects::Group::SuspendFor(span)), trim_through: None }),
                 expected_unread: unread.map(|(life, seq)| Position::new(life, seq)),
                 mode,
