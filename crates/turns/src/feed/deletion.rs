@@ -131,7 +131,14 @@ pub async fn outlast(topic: &Topic, name: &str, is_worker: bool) -> Outcome<bool
     let info = topic.io.inspect(topic.channel(name)).await?;
     let Some(last) = info.last.filter(|_| is_closed(&info)) else { return Ok(true) };
     let Some(end) = unless(GONE, last_record(topic, name, &info).await)? else { return Ok(true) };
-    if !end.ends_with_deletion() {
+    // In any other topic, whoever may send may close.
+    let holds_turns = topic
+        .io
+        .cluster(Operation::Ready)
+        .await?
+        .topic(topic.name.as_bytes())
+        .is_some_and(|it| it.holds_turns);
+    if !holds_turns || !end.ends_with_deletion() {
         return Ok(false);
     }
     let given_up_at = topic.io.now() + GRACE;
