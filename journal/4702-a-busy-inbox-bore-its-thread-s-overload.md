@@ -9,3 +9,4 @@
 **Costs and limits.** Other tasks may wait 64 ms for each inbox. The threshold has moved tenfold, and is not gone. Outcomes still go ahead of holds that are behind.
 
 **Test.** `examples/busy_inbox.rs`, which is timed and so not in CI.
+At a machine's load of 51 it gave 0.78 and 0.68 s in two runs, for both markets' messages and acknowledgments alike.
