@@ -896,8 +896,27 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [4701](4701-a-reader-waited-two-timeouts.md) A reader waited two timeouts, and a step still does.
 - [4702](4702-a-busy-inbox-bore-its-thread-s-overload.md) A busy inbox bore its thread's overload.
 - [4705](4705-the-retrying-fetch-never-ended.md) The retrying fetch never ended behind a refused append.
+- [4602](4602-a-refused-removal-had-had-its-effects.md) A refused removal had had its effects.
+- [4603](4603-a-feed-kept-full-disks-from-being-freed.md) A feed kept full disks and quotas from being freed.
+- [4604](4604-late-lines-undid-the-standby.md) Late lines undid the standby.
+- [4605](4605-a-follower-s-deletion-took-the-standby-s-own-turn.md) A follower's deletion took the standby's own turn.
+- [4606](4606-a-standby-kept-a-gap.md) A standby kept a gap, or lacked results.
+- [4607](4607-a-refused-conversation-held-others-up.md) A conversation that the standby refused held others up.
+- [4608](4608-a-line-with-more-passed-for-a-repeat.md) A line with more than the stored turn passed for a repeat.
+- [4609](4609-characters-that-split-lines.md) Characters that split lines stopped a standby and a sink.
+- [4610](4610-typescript-imported-a-file-that-was-not-utf-8.md) TypeScript imported a file that was not UTF-8.
+- [4611](4611-an-earlier-server-wrote-no-event.md) A server of an earlier release wrote no event.
+- [4612](4612-a-lost-loan-lost-its-usage.md) A drain, a suspension and a skip lost usage.
+- [4613](4613-a-stop-shortened-an-answer.md) A stop shortened an answer.
+- [4614](4614-the-routers-took-different-requests.md) The routers took different requests.
+- [4615](4615-a-folder-s-token-read-its-namesake-s-answers.md) A folder's token read its namesake's answers.
+- [4616](4616-a-wait-dropped-the-step-beside-it.md) A wait dropped the step beside it.
+- [4617](4617-a-stop-crashed-a-typescript-server.md) A stop crashed a TypeScript server.
+- [4618](4618-a-large-result-repeated-its-step.md) A large result repeated an HTTP handler's step for ever.
 - [4500](4500-the-proxy-waited-for-the-end.md) A test's proxy waited for a connection to end.
 - [4501](4501-a-reckoning-lowered-the-latest-bound.md) A reckoning lowered the latest bound on the time.
+- [4570](4570-three-faults-of-an-archive-s-storage-and-clock.md) A bad sector stopped every restore and backup, a short outage blocked earlier backups, and a fast clock pruned young ones.
+- [4571](4571-the-list-of-suspended-channels.md) The console's list failed from 40,000 channels on, failed others' searches, and left suspensions out.
 - [4502](4502-a-page-copied-all-unsaved-records.md) Each page of a listing copied all unsaved records.
 - [4503](4503-overlapping-pools-copied-a-backlog.md) Overlapping pools each copied the backlog.
 - [4504](4504-short-reads-waited-behind-replays.md) Short reads waited behind long replays.
@@ -913,5 +932,30 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [4704](4704-a-writer-went-on-across-a-salvage.md) A writer went on across a salvage.
 - [4706](4706-an-outage-counted-as-an-attempt.md) An outage counted as a handler's attempt.
 - [4707](4707-the-retrying-fetch-lost-its-timer.md) The retrying fetch lost its timer.
+- [4531](4531-small-calls-put-nodes-into-a-crash-loop.md) Small calls put every node into a crash loop.
+- [4532](4532-holds-outgrew-a-small-node.md) One subject's holds outgrew a small node.
+- [4533](4533-a-burst-of-lookups-stopped-every-shard.md) A burst of sends to dormant channels stopped every shard.
+- [4534](4534-a-hung-lookup-kept-new-clients-out.md) A hung lookup kept new clients out.
+- [4535](4535-uncharged-appends-filled-a-shard-s-log.md) Appends that no quota counted filled a shard's log.
+- [4644](4644-a-result-slipped-past-its-guardrail.md) A tool's typed result slipped past its guardrail, and its hidden fields reached the model.
+- [4645](4645-a-call-got-a-new-key-after-a-kill.md) A call got a new id, and so a new key, after a kill.
+- [4646](4646-a-rejected-answer-was-kept.md) An answer that a guardrail or a validator had rejected was kept.
+- [4647](4647-an-approval-rewrote-earlier-tools.md) An approval rewrote what earlier tools had done.
+- [4648](4648-a-stop-hid-a-payment.md) A stop hid a payment from the next turn's model.
+- [4649](4649-bills-were-short.md) Inner and unfinished runs were not billed.
+- [4650](4650-an-approval-dropped-a-tool-s-content.md) An approval dropped a Pydantic AI tool's content, and histories lacked reasoning.
+- [4651](4651-outputs-that-were-no-text-were-lost.md) A tool's final output and a generated image never reached readers.
+- [4652](4652-a-yes-failed-an-approval.md) The reply `true` failed approvals of Pydantic AI and of LangChain's mode `per_call`.
+- [4653](4653-rate-limits-failed-or-never-ended.md) Some 429s failed their turns, and others postponed them for ever.
+- [4654](4654-a-node-s-name-erased-its-key.md) A LangGraph key that had a node's name was lost at every turn.
+- [4655](4655-a-graph-s-guardrails-were-ignored.md) Readers got what a graph's guardrail had rewritten or refused.
+- [4656](4656-a-graph-s-thread-was-its-turn.md) A graph's `thread_id` was its turn's id.
+- [4657](4657-a-subgraph-repeated-its-last-answer.md) After a takeover, a subgraph with a memory repeated the last turn's answer.
+- [4658](4658-a-graph-s-state-came-back-changed.md) A graph's next turn began with changed messages and values.
+- [4659](4659-a-rejected-request-had-approved-its-tool.md) An AG-UI request that got 409 had approved its tool.
+- [4660](4660-a-salvage-cut-a-session-off.md) After a salvage, the Claude store cut a running session off from its start.
 - [4513](4513-a-roll-deleted-a-pod-beside-an-evicted-one.md) A roll deleted a pod while another was being evicted.
 - [4514](4514-a-read-began-early-before-the-roll-call.md) A read began early just after its leader's clock was set.
+- [4515](4515-status-took-a-handover-for-an-outage.md) Status took a handover for an outage.
+- [4516](4516-pods-with-ipv6-addresses-never-started.md) Pods with IPv6 addresses never started.
+- [4572](4572-one-pack-or-full-disks-stopped-every-backup.md) One failing pack of cold history, or nearly full disks, stopped every backup.

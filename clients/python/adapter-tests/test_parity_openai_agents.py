@@ -180,6 +180,16 @@ def a_context_that_a_tool_changes(world: World) -> Program:
 
 
 @PROGRAMS.append
+def calls_that_change_the_context_side_by_side(world: World) -> Program:
+    agent, script = then_refund(
+        world, tool(world, "pick", lambda cart: setattr(cart, "card", "the new card"))
+    )
+    agent.tools.append(tool(world, "add", lambda cart: cart.items.append(Customer(card="gift"))))
+    script["main"][0].append(Call("add"))
+    return program(agent, script, context=Cart)
+
+
+@PROGRAMS.append
 def a_tool_that_raises(world: World) -> Program:
     return program(*then_refund(world, tool(world, "look", lambda context: context["order"])))
 
@@ -258,6 +268,29 @@ def a_streamed_run_inside_a_tool(world: World) -> Program:
 
     agent, script = then_refund(world, ask)
     return program(agent, script | {"billing": [[Call("credit")], ["Credited."]]})
+
+
+@PROGRAMS.append
+def a_hook_that_asks_a_model(world: World) -> Program:
+    class Hooks(agents.AgentHooks[Any]):
+        async def on_end(self, context: Any, agent: Any, output: Any) -> None:
+            await Runner.run(Agent("titler", instructions="titler", model=model_of(world)), output)
+
+    return program(main(world, hooks=Hooks()), {"main": [["Hello."]], "titler": [["A greeting."]]})
+
+
+@PROGRAMS.append
+def an_inner_run_that_its_tool_approves(world: World) -> Program:
+    @function_tool
+    async def ask() -> str:
+        tools = [tool(world, "credit", needs_approval=True)]
+        billing: Agent[Any] = Agent("billing", instructions="billing", model=model_of(world), tools=tools)
+        state = (result := await Runner.run(billing, "Credit it.")).to_state()
+        state.approve(result.interruptions[0])
+        return str((await Runner.run(billing, state)).final_output)
+
+    script: Script = {"main": [[Call("ask")], ["It is done."]], "billing": [[Call("credit")], ["Credited."]]}
+    return program(main(world, tools=[ask]), script)
 
 
 @PROGRAMS.append

@@ -86,7 +86,7 @@ def program(
             lambda input: AGUIAdapter(chosen, input).run_stream(deps=given[-1]), turn, name="main"
         )
 
-    return Program(script, alone, handler, lambda: given[-1], reply, has_own_history)
+    return Program(script, alone, handler, lambda: given[-1], reply, has_own_history=has_own_history)
 
 
 def tool(world: World, name: str, result: Callable[[Any], Any] = lambda _: "Done.", **options: Any) -> Any:
@@ -153,6 +153,17 @@ def dependencies_that_a_tool_changes(world: World) -> Program:
         return "Noted."
 
     return program(*then_refund(world, tool(world, "choose", choose)), deps=Cart)
+
+
+@PROGRAMS.append
+def calls_that_change_the_dependencies_side_by_side(world: World) -> Program:
+    tools = [
+        tool(world, "pick", lambda cart: setattr(cart, "card", "the new card")),
+        tool(world, "add", lambda cart: cart.items.append(Customer(card="gift"))),
+        tool(world, "refund", lambda cart: f"Refunded to {cart}."),
+    ]
+    script: Script = {"main": [[Call("pick"), Call("add")], [Call("refund")], ["It is done."]]}
+    return program(agent_of(world, tools=tools), script, deps=Cart)
 
 
 @PROGRAMS.append
