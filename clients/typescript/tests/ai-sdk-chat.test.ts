@@ -289,3 +289,60 @@ test("a refused message that outlasts a reload is still an error", async (t) => 
   await reloaded.regenerate();
   await shows(reloaded, "ready", "user: Hi", "assistant: Re Hi");
 });
+
+test("a message that has failed stays in its place until it is sent again", async (t) => {
+  const { stage } = await setUp(t);
+  const chat = await stage.tab("c");
+  stage.mayRead = false;
+  await chat.sendMessage({ text: "One" }, { body: { n: 1 } });
+  await chat.sendMessage({ text: "Two" });
+  stage.mayRead = true;
+  await chat.regenerate();
+  await chat.sendMessage({ text: "Three" });
+  const stored = ["user: Two", "assistant: Re Two", "user: Three", "assistant: Re Three"];
+  await shows(chat, "ready", "user: One", ...stored);
+  await chat.regenerate({ messageId: chat.conversation!.pending[0]!.id });
+  await shows(chat, "ready", ...stored, "user: One", "assistant: Re One");
+  deepEqual(
+    (await stage.turns.read("c")).map(({ content }) => content),
+    ["Two", "Three", { message: "One", body: { n: 1 } }],
+  );
+});
+
+test("an approval that has not left the page yields to a denial, a stop and a new message", async (t) => {
+  const { stage, paid } = await setUp(t, { Pay: () => [{ call: "pay" }] });
+  t.mock.method(console, "warn", () => {});
+  const errors: Error[] = [];
+  const chat = await stage.tab("c", { onError: (error) => errors.push(error) });
+  const lines: string[] = [];
+  async function takeBack(
+    act: (id: string) => unknown,
+    meanwhile: string,
+    ...answer: string[]
+  ): Promise<void> {
+    await chat.sendMessage({ text: "Pay" });
+    const [id, comeBack] = [approvalIn(chat), await stage.goDown()];
+    void chat.addToolApprovalResponse({ id, approved: true });
+    lines.push("user: Pay");
+    await shows(chat, "streaming", ...lines, "assistant: [tool-pay approval-requested]");
+    act(id);
+    await until(
+      () =>
+        !chat.conversation!.pendingReplies.some(
+          (it) => it.status === "unsent" && (it.value as { approved: boolean }).approved,
+        ),
+    );
+    await until(() => linesOf(chat.messages)[lines.length] === `assistant: [tool-pay ${meanwhile}]`);
+    comeBack();
+    lines.push(...answer);
+    await shows(chat, "ready", ...lines);
+  }
+  const deny = (id: string) => chat.addToolApprovalResponse({ id, approved: false, reason: "no" });
+  await takeBack(deny, "approval-requested", "assistant: [tool-pay output-denied]Got no");
+  await takeBack(() => chat.stop(), "input-available", "assistant: [tool-pay output-error]");
+  await takeBack(
+    () => chat.sendMessage({ text: "No" }),
+    ...(["input-available", "assistant: [tool-pay output-error]", "user: No", "assistant: Re No"] as const),
+  );
+  deepEqual([paid, errors], [[], []]);
+});

@@ -25,7 +25,7 @@ export interface Said {
 
 /** Text, a call, or a promise that the response waits for. */
 export type Piece = string | { call: string; id?: string; input?: unknown } | Promise<unknown>;
-export type Reply = Piece[] | { status: number; headers?: Record<string, string> };
+export type Reply = Piece[] | { status: number; headers?: Record<string, string>; error?: object };
 
 export const NEVER = new Promise<never>(() => {});
 
@@ -50,6 +50,8 @@ export class Stage {
   seenByPages = "";
   openResponses = 0;
   mayRead = true;
+  /** The ends of the pages' requests, which `goDown` aborts. */
+  #uptime = new AbortController();
   model!: LanguageModel;
   turns!: Turns;
   readonly #tabs: RunnelChat[] = [];
@@ -86,17 +88,26 @@ export class Stage {
     const rule = () => this.mayRead;
     const handle = fetchHandler(this.turns, { authorize: rule, authorizeReply: rule });
     const fetch = async (url: string, init: RequestInit) => {
+      this.#uptime.signal.throwIfAborted();
+      const signal = AbortSignal.any([init.signal!, this.#uptime.signal]);
       const response = await handle(new Request(url, init));
       const spy = new TransformStream<Uint8Array, Uint8Array>({
         transform: (bytes, stream) => ((this.seenByPages += Buffer.from(bytes)), stream.enqueue(bytes)),
       });
-      return new Response(response.body?.pipeThrough(spy, { signal: init.signal! }), response);
+      return new Response(response.body?.pipeThrough(spy, { signal }), response);
     };
     const chat = new RunnelChat(`http://app.test/${conversation}`, { fetch, ...options });
     chat.open();
     this.#tabs.push(chat);
     await until(() => chat.conversation!.connection !== "connecting");
     return chat;
+  }
+
+  /** Cuts all pages off, and gives a function that ends the outage. */
+  async goDown(): Promise<() => void> {
+    this.#uptime.abort();
+    await until(() => this.#tabs.every((tab) => tab.conversation?.connection !== "connected"));
+    return () => void (this.#uptime = new AbortController());
   }
 
   /** Waits until the conversation's last turn has this status. */
@@ -124,7 +135,9 @@ export class Stage {
       this.prompts.push(body.messages);
       const pieces = reply(body.messages);
       if (!Array.isArray(pieces))
-        return void response.writeHead(pieces.status, pieces.headers).end('{"error": {"message": "no"}}');
+        return void response
+          .writeHead(pieces.status, pieces.headers)
+          .end(JSON.stringify({ error: { message: "no", ...pieces.error } }));
       this.openResponses++;
       response.once("close", () => this.openResponses--);
       response.writeHead(200, { "Content-Type": "text/event-stream" });

@@ -3,13 +3,15 @@
 import { deepEqual, equal, match, ok } from "node:assert/strict";
 import { after, test } from "node:test";
 
-import { type ToolSet, hasToolCall, tool } from "ai";
+import { Output, type ToolSet, hasToolCall, smoothStream, tool } from "ai";
 import { MockLanguageModelV4, convertArrayToReadableStream } from "ai/test";
 import { z } from "zod";
 
 import { run } from "../dist/ai-sdk/index.js";
+import { CUT_SHORT } from "../dist/ai-sdk/react.js";
 import { LocalCluster } from "../dist/testing.js";
 import { Fail, Postpone } from "../dist/turns/index.js";
+import { type Chunk, say } from "./ai-sdk-programs.js";
 import { NEVER, type Said, Stage, questionIn } from "./ai-sdk-stage.js";
 import { PATIENCE_MS, PROGRAM, until } from "./cluster.js";
 
@@ -185,7 +187,7 @@ test("a later turn knows of a call that has ended beside one that failed its tur
   await stage.reaches("c", "failed");
   await stage.turns.send("c", "Next");
   await stage.reaches("c", "completed");
-  deepEqual(resultsIn(stage.prompts[1]!), ["paid"]);
+  deepEqual(resultsIn(stage.prompts[1]!), [CUT_SHORT, "paid"]);
 });
 
 test("a lasting 429 postpones the turn for its Retry-After, and a passing one does not", async (t) => {
@@ -407,14 +409,18 @@ test("reasoning, sources, files and a provider's own tools are played back, and 
       { type: "reasoning", text: "Hmm" },
       { type: "source-url", sourceId: "s", url: "https://source.test/" },
       { type: "file", mediaType: "image/png", url: "data:image/png;base64,AQID" },
+      { type: "model_response", result_step: "ai/said-1", result: null },
     ],
   );
   ok(!JSON.stringify(parts).includes("secret"));
   deepEqual(usage, { input_tokens: 18, output_tokens: 8, cache_read_tokens: 14, reasoning_tokens: 6 });
   const prompts = model.doStreamCalls.map(({ prompt }) => JSON.stringify(prompt));
   equal(prompts.length, 3);
-  match(prompts[1]!, /"signature":"s".*secret page/);
-  match(prompts[2]!, /"role":"assistant","content":\[{"type":"file","data":{"type":"data","data":"AQID"}/);
+  for (const prompt of prompts.slice(1))
+    match(
+      prompt,
+      /"signature":"s".*secret page.*{"type":"file","data":{"type":"data","data":"AQID"}.*"role":"tool"/,
+    );
   for (const prompt of prompts.slice(1))
     match(prompt, /"type":"content".*"data":{"type":"data","data":"AQID"}/);
 });
@@ -548,4 +554,157 @@ test("a rate limit that a provider reports within its stream postpones the turn 
   });
   for (const name in errors) await stage.turns.send(name, "Go");
   for (const name in errors) equal((await stage.reaches(name, "completed")).attempt, 2);
+});
+
+test("a later turn knows of an approved call beside a failing one, also with a transform", async (t) => {
+  const stage = await Stage.open(t, cluster.servers, (prompt) =>
+    questionIn(prompt) === "Go" ? [{ call: "picky" }, { call: "pay" }, { call: "queued" }] : ["Fine."],
+  );
+  const runs: string[] = [];
+  await stage.serve((turn) => {
+    const picky = noting([], "picky", { execute: () => Promise.reject(new Fail("No credit.")) });
+    const pay = noting([], "pay", { execute: () => stage.turns.read("c").then(() => "paid") });
+    return run(turn, {
+      model: stage.model,
+      tools: { picky, pay, queued: noting(runs, "queued") },
+      toolApproval: () => "user-approval",
+      toolCallConcurrency: 2,
+      experimental_transform: turn.history.length ? smoothStream() : [],
+    });
+  });
+  for (let round = 0; round < 2; round++) {
+    await stage.turns.send("c", "Go");
+    for (const number of [1, 2, 3]) {
+      await until(async () => (await stage.turns.read("c")).at(-1)!.wait?.name === `ai/approval-${number}`);
+      await replyTo(stage, true);
+    }
+    await stage.reaches("c", "failed");
+  }
+  await stage.turns.send("c", "Next");
+  await stage.reaches("c", "completed");
+  deepEqual(resultsIn(stage.prompts.at(-1)!), [CUT_SHORT, "paid", CUT_SHORT, "paid"]);
+  deepEqual(runs, []);
+});
+
+test("the SDK's timeout ends a turn whose tool ignores its signal", async (t) => {
+  const stage = await Stage.open(t, cluster.servers, (it) =>
+    questionIn(it) === "Go" ? [{ call: "pay" }] : ["Fine."],
+  );
+  const [timeout, { timeout: original }] = [new AbortController(), AbortSignal];
+  // The timeout passes once the tool runs, however busy the machine is.
+  t.mock.method(AbortSignal, "timeout", (ms: number) => (ms === 654_321 ? timeout.signal : original(ms)));
+  const pay = noting([], "pay", { execute: () => (timeout.abort(), NEVER) });
+  await stage.serve((turn) =>
+    run(turn, { model: stage.model, tools: { pay }, timeout: turn.history.length ? undefined : 654_321 }),
+  );
+  await stage.turns.send("c", "Go");
+  await stage.reaches("c", "failed");
+  await stage.turns.send("c", "Next");
+  await stage.reaches("c", "completed");
+  deepEqual(resultsIn(stage.prompts.at(-1)!), [CUT_SHORT]);
+});
+
+test("a 429 that waiting cannot cure fails its turn, and so does the 21st in a row", async (t) => {
+  const errors = {
+    Large: { message: "Request too large for it" },
+    Poor: { code: "insufficient_quota" },
+    Long: {},
+  };
+  const stage = await Stage.open(t, cluster.servers, (it) => ({
+    status: 429,
+    error: errors[questionIn(it) as keyof typeof errors],
+  }));
+  const logged = t.mock.method(console, "error", () => {});
+  t.mock.method(console, "warn", () => {});
+  await stage.serve(async function* (turn) {
+    try {
+      yield* run(turn, { model: stage.model, maxRetries: 0 });
+    } catch (error) {
+      throw error instanceof Postpone ? new Postpone(1) : error;
+    }
+  });
+  for (const name in errors) {
+    await stage.turns.send("c", name);
+    const { error, attempt } = await stage.reaches("c", "failed");
+    deepEqual([error!.code, attempt], ["rate_limited", name === "Long" ? 21 : 1]);
+  }
+  equal(logged.mock.callCount(), 3);
+});
+
+test("an output that does not fit its schema fails its turn, and is in no later prompt", async (t) => {
+  const stage = await Stage.open(t, cluster.servers, (it) => [`{"n": ${questionIn(it)}}`]);
+  const output = Output.object({ schema: z.object({ n: z.number() }) });
+  await stage.serve((turn) => run(turn, { model: stage.model, output, onWarning() {} }));
+  await stage.turns.send("c", "true");
+  await stage.reaches("c", "failed");
+  await stage.turns.send("c", "7");
+  await stage.reaches("c", "completed");
+  deepEqual(
+    stage.prompts[1]!.map(({ content }) => content),
+    ["true", "7"],
+  );
+});
+
+test("options may be inherited, and two runs of a turn give their calls different keys", async (t) => {
+  const stage = await Stage.open(t, cluster.servers, (it) =>
+    isAfterTools(it) ? ["Done."] : [{ call: "pay" }],
+  );
+  const keys: string[] = [];
+  await stage.serve(async function* (turn) {
+    const pay = tool({ inputSchema: ANY, execute: (_, { toolCallId }) => keys.push(turn.key(toolCallId)) });
+    const shared = { model: stage.model, tools: { pay } };
+    yield* run(turn, shared);
+    yield* run(turn, Object.create({ ...shared, name: "second", toolApproval: { pay: "user-approval" } }));
+  });
+  await stage.turns.send("c", "Go");
+  await replyTo(stage, true);
+  await stage.reaches("c", "completed");
+  equal(new Set(keys).size, 2);
+});
+
+test("a signed answer yields to what its handler has changed, and to a model that refuses it", async (t) => {
+  const stage = await Stage.open(t, cluster.servers, (prompt) =>
+    JSON.stringify(prompt).includes("Hmm") ? { status: 400 } : ["Fine."],
+  );
+  const finish = {
+    type: "finish",
+    finishReason: { unified: "stop" },
+    usage: { inputTokens: {}, outputTokens: {} },
+  } as Chunk;
+  const chunks = [
+    ...say("Hmm", "reasoning", { providerMetadata: { p: { signature: "s" } } }),
+    ...say("secret"),
+    finish,
+  ];
+  const model = new MockLanguageModelV4({
+    doStream: async () => ({ stream: convertArrayToReadableStream(chunks) }),
+  });
+  t.mock.method(console, "warn", () => {});
+  await stage.serve(async function* (turn) {
+    for await (const part of run(turn, { model: turn.history.length ? stage.model : model }))
+      yield part.text === "secret" ? "masked" : part;
+  });
+  for (const question of ["Go", "Next"]) {
+    await stage.turns.send("c", question);
+    await stage.reaches("c", "completed");
+  }
+  deepEqual(
+    stage.prompts.map((it) => it[1]!.content),
+    ["masked", "masked"],
+  );
+});
+
+test("the next model hears of a call that was begun before its part was yielded", async (t) => {
+  const stage = await Stage.open(t, cluster.servers, (it) =>
+    questionIn(it) === "Go" ? [{ call: "pay" }] : ["Fine."],
+  );
+  const pay = noting([], "pay", { execute: () => stage.turns.stop("c").then(() => NEVER) });
+  const experimental_transform = () =>
+    new TransformStream({ transform: (it, next) => void (it.type === "tool-call" || next.enqueue(it)) });
+  await stage.serve((turn) => run(turn, { model: stage.model, tools: { pay }, experimental_transform }));
+  await stage.turns.send("c", "Go");
+  await stage.reaches("c", "stopped");
+  await stage.turns.send("c", "Next");
+  await stage.reaches("c", "completed");
+  match(`${stage.prompts[1]![1]!.content}`, /may have had its effect/);
 });

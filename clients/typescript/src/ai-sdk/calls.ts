@@ -3,56 +3,93 @@
  *
  * A call has one outcome, which is stored before readers or the model get it. They always get the stored one, whatever
  * the SDK makes of the call in a later attempt. So a deploy may drop a tool, or change its schema or its approval.
+ *
+ * A transform may change a result, so with one the tool's own is a step apart, its effect. That stands in for the tool
+ * and for nothing else, and the outcome is what has come out of the transforms (journal 4731).
  */
 
 import { createHash } from "node:crypto";
 import { isDeepStrictEqual } from "node:util";
 
-import type {
-  JSONValue,
-  ModelMessage,
-  TextStreamPart,
-  Tool,
-  ToolCallRepairFunction,
-  ToolResultPart,
-  ToolSet,
-} from "ai";
+import type { ModelMessage, TextStreamPart, Tool, ToolCallRepairFunction, ToolResultPart, ToolSet } from "ai";
 
 import { Fail, Postpone, type Turn } from "../turns/attempt.js";
 import { isObject } from "./content.js";
-import { revived, storable } from "./files.js";
-import { type CallPart, type ResultPart, TOOL_REQUEST, verdictOf } from "./parts.js";
+import { delegate, originalOf } from "./delegate.js";
+import {
+  type Outcome,
+  denial,
+  failure,
+  modelOutputOf,
+  replay,
+  shownOf,
+  stateOf,
+  success,
+} from "./outcomes.js";
+import { CUT_SHORT, type CallPart, type ResultPart, TOOL_REQUEST, verdictOf } from "./parts.js";
 
 const CHANGED = "The call was not made, since its input has changed after approval was asked for.";
-
-export interface Outcome {
-  forModel: ToolResultPart["output"];
-  /** What the tool has returned, if its `toModelOutput` has made something else of that. */
-  output?: unknown;
-}
+/** An effect is for the transforms, so `toModelOutput` is not asked about it. */
+const UNRENDERED: Pick<Tool, "toModelOutput"> = { toModelOutput: () => ({ type: "json", value: null }) };
 
 type Event = TextStreamPart<ToolSet>;
 /** What the SDK says has become of a call. */
 type Ending = Extract<Event, { type: "tool-result" | "tool-error" }>;
+/** A tool that calls others, as in the SDK's code mode, is made anew for them by `bind`. */
+type Caller = Tool & { experimental_toolCaller?: { bind?(tools: ToolSet): Tool } };
+/**
+ * The steps of a call that hold an `Outcome`. `tool` is the call's outcome. With a transform there is also its `effect`,
+ * and after an approval what the model is `told` in this turn, which the SDK does not pass through the transforms.
+ */
+type Kind = "tool" | "effect" | "told";
 
 /** The calls of one run. They are numbered in the order of the stored responses, which no attempt changes. */
 export class Calls {
   readonly #numbers = new Map<string, number>();
+  /** The ids of the calls in the response that is streaming. */
+  #expected: readonly string[] = [];
+  /** By the steps' names. */
   readonly #outcomes = new Map<string, Promise<Outcome>>();
+  /** The calls whose tools the SDK has called in this attempt. */
+  readonly #executed = new Set<string>();
+  /** The calls that the SDK makes before a round's first response, since they were approved. */
+  readonly #resumed = new Set<string>();
+  /** The calls whose results have had their outcomes put in their place. */
+  readonly #replaced = new Set<string>();
+  /** What a tool has thrown to end the attempt. */
+  #halt: Fail | Postpone | undefined;
 
   constructor(
     private readonly turn: Turn,
     private readonly run: string,
     private readonly waiting: { timeout?: number },
+    private readonly hasTransform: boolean,
   ) {}
+
+  /** Takes note of the calls so far of a response that is not stored yet. */
+  expect(ids: readonly string[]): void {
+    this.#expected = ids;
+  }
 
   /** Takes note of a call in a stored response. */
   add(id: string): void {
     if (!this.has(id)) this.#numbers.set(id, this.#numbers.size + 1);
+    this.#expected = [];
   }
 
   has(id: string): boolean {
     return this.#numbers.has(id);
+  }
+
+  isExecuted(id: string): boolean {
+    return this.#executed.has(id);
+  }
+
+  /** The name that the step of the call's outcome has, or will have once its response is stored. */
+  stepOf(id: string): string | undefined {
+    if (this.has(id)) return this.#nameOf("tool", id);
+    const coming = this.#expected.filter((it) => !this.has(it)).indexOf(id);
+    return coming < 0 ? undefined : `${this.run}/tool-${this.#numbers.size + coming + 1}`;
   }
 
   /**
@@ -61,18 +98,22 @@ export class Calls {
    */
   async *onceStored(events: AsyncIterable<Event>): AsyncGenerator<Event, void> {
     const held: Event[] = [];
+    let isResponding = false;
     for await (const event of events) {
       const id = endedBy(event);
-      if (event.type === "finish-step") yield* held.splice(0);
-      if (id === undefined || (this.has(id) && !held.length)) yield event;
-      else held.push(event);
+      if (event.type === "start-step") isResponding = true;
+      if (event.type === "finish-step" || (id !== undefined && this.isExecuted(id))) {
+        isResponding = false;
+        yield* held.splice(0);
+      }
+      if (id !== undefined && isResponding) held.push(event);
+      else yield event;
     }
   }
 
-  /** Copies of the tools, each of whose calls is a step. */
-  stepped<Tools extends ToolSet>(tools: Tools): Tools {
-    const entries = Object.entries(tools).map(([name, tool]) => [name, this.#stepped(name, tool)]);
-    return Object.fromEntries(entries);
+  /** The tools, with each call as a step. One that throws after `signal` has aborted has no outcome. */
+  stepped(tools: ToolSet, signal: AbortSignal): ToolSet {
+    return mapTools(tools, (tool, name) => this.#stepped(name, tool, signal));
   }
 
   /** A repair usually asks a model, which would make another call of it in each attempt. */
@@ -87,51 +128,99 @@ export class Calls {
     };
   }
 
-  #stepped(name: string, tool: Tool): Tool {
-    const { execute } = tool;
-    if (!execute) return tool;
-    const stepped: typeof execute = async (input, options) => {
-      const { toolCallId: id } = options;
-      const outcome = await this.#settle(id, async () => {
-        if (this.#hasChanged(id, name, input)) return denial(CHANGED);
-        let output: unknown;
-        try {
-          output = await lastOf(execute.call(tool, input, options));
-        } catch (error) {
-          // These end the attempt, and say nothing about the call.
-          if (this.turn.signal.aborted || error instanceof Postpone || error instanceof Fail) throw error;
-          return failure(error);
-        }
-        return success(tool, id, input, output);
-      });
-      if (stateOf(outcome) !== "output-available") throw shownOf(outcome) ?? "The call was denied.";
-      return shownOf(outcome);
-    };
-    // The outcome has what `toModelOutput` has made, and the output in it has been through JSON.
-    return { ...tool, execute: stepped, toModelOutput: undefined } as Tool;
+  #stepped(name: string, tool: Caller, signal: AbortSignal): Tool {
+    const [own, caller] = [{} as Partial<Caller>, tool.experimental_toolCaller];
+    if (caller?.bind) {
+      // The inner calls are in no response, so they are part of the caller's step.
+      const bind = (inner: ToolSet) => this.#stepped(name, caller.bind!(mapTools(inner, originalOf)), signal);
+      own.experimental_toolCaller = delegate(caller, { bind });
+    }
+    if (tool.execute) {
+      own.execute = (input: unknown, options) =>
+        this.#execute(name, tool, options.toolCallId, input, signal, () => tool.execute!(input, options));
+      own.toModelOutput = ({ toolCallId: id, input, output }) =>
+        this.#forModel(id, () => this.#made({ toolCallId: id, input, output }, tool));
+    }
+    return delegate<Caller>(tool, own);
+  }
+
+  /** Gives the SDK the tool's own value or error, or in a later attempt what was stored of it. */
+  async #execute(
+    name: string,
+    tool: Tool,
+    id: string,
+    input: unknown,
+    signal: AbortSignal,
+    call: () => unknown,
+  ): Promise<unknown> {
+    this.#executed.add(id);
+    const hasEffect = this.#has("effect", id) || (this.hasTransform && !this.#has("tool", id));
+    let live: { output: unknown } | { error: unknown } | undefined;
+    // `toolCallConcurrency` may have kept this call in a queue.
+    if (this.#halt) throw this.#halt;
+    const outcome = await this.#settle(hasEffect ? "effect" : "tool", id, async () => {
+      if (this.#hasChanged(id, name, input)) return denial(CHANGED);
+      try {
+        live = { output: await lastOf(call()) };
+      } catch (error) {
+        // These end the attempt, and say nothing about the call.
+        if (error instanceof Postpone || error instanceof Fail) throw (this.#halt = error);
+        if (signal.aborted) throw error;
+        live = { error };
+        return failure(error);
+      }
+      return success(hasEffect ? UNRENDERED : tool, id, input, live.output);
+    });
+    if (!live) return replay(outcome);
+    if ("error" in live) throw live.error;
+    return live.output;
+  }
+
+  /** The outcome of a result that has come out of the transforms, or that no `execute` has given. */
+  async #made(
+    { toolCallId: id, input, output }: { toolCallId: string; input: unknown; output: unknown },
+    tool: Tool | undefined,
+  ): Promise<Outcome> {
+    const effect = this.turn.steps.get(this.#nameOf("effect", id)) as Outcome | undefined;
+    const isLost = effect?.isOutputLost && effect.exact === undefined && output === null;
+    return isLost ? failure(CUT_SHORT) : success(tool, id, input, output);
+  }
+
+  async #forModel(id: string, make: () => Outcome | Promise<Outcome>): Promise<ToolResultPart["output"]> {
+    const kind = this.#resumed.has(id) && this.#has("effect", id) ? "told" : "tool";
+    return modelOutputOf(await this.#conclude(kind, id, make));
+  }
+
+  /** The SDK's verdict on a call counts only if it has been told of the call's effect. */
+  async #conclude(kind: Kind, id: string, make: () => Outcome | Promise<Outcome>): Promise<Outcome> {
+    const effect = await this.#outcomes.get(this.#nameOf("effect", id));
+    if (this.#halt && this.isExecuted(id) && !effect && !this.#outcomes.has(this.#nameOf("tool", id)))
+      throw this.#halt;
+    if (effect && stateOf(effect) === "output-denied") return this.#settle(kind, id, () => effect);
+    return this.#settle(kind, id, !effect && this.#has("effect", id) ? () => failure(CUT_SHORT) : make);
   }
 
   /** The outcome of a call that the SDK has ended, as it does by itself if the input is invalid. */
-  ended(ending: Ending): Promise<Outcome> {
-    return this.#settle(ending.toolCallId, () =>
-      ending.type === "tool-error"
-        ? failure(ending.error)
-        : success(undefined, ending.toolCallId, ending.input, ending.output),
+  ended(ending: Ending, tool: Tool | undefined): Promise<Outcome> {
+    return this.#conclude("tool", ending.toolCallId, () =>
+      ending.type === "tool-error" ? failure(ending.error) : this.#made(ending, tool),
     );
   }
 
   denied(id: string, reason: string | undefined): Promise<Outcome> {
-    return this.#settle(id, () => denial(reason));
+    return this.#conclude("tool", id, () => denial(reason));
   }
 
   /** Waits for a person, unless the call has run when it needed no approval. */
-  async approval(call: CallPart): Promise<{ approved: boolean; reason?: string }> {
-    const [{ steps, replies }, name] = [this.turn, this.#nameOf("approval", call.id)];
-    if (steps.has(this.#nameOf("tool", call.id)) && !replies.has(name)) return { approved: true };
-    await this.turn.step(this.#nameOf("asked", call.id), () => [call.name, call.arguments]);
-    if (!this.#hasChanged(call.id, call.name, call.arguments))
-      return verdictOf(await this.turn.wait(name, call, this.waiting));
-    await this.denied(call.id, CHANGED);
+  async approval(call: CallPart, reason?: string): Promise<{ approved: boolean; reason?: string }> {
+    const [{ id }, name] = [call, this.#nameOf("approval", call.id)];
+    if (this.#has("told", id) || !this.#has("tool", id)) this.#resumed.add(id);
+    if ((this.#has("tool", id) || this.#has("effect", id)) && !this.turn.replies.has(name))
+      return { approved: true };
+    await this.turn.step(this.#nameOf("asked", id), () => [call.name, call.arguments]);
+    if (!this.#hasChanged(id, call.name, call.arguments))
+      return verdictOf(await this.turn.wait(name, { ...call, reason }, this.waiting));
+    await this.denied(id, CHANGED);
     return { approved: false };
   }
 
@@ -145,28 +234,28 @@ export class Calls {
   async fromPage(call: CallPart, tool: Tool | undefined): Promise<Outcome> {
     if (this.#hasChanged(call.id, call.name, call.arguments)) return this.denied(call.id, CHANGED);
     const prompt = { ...call, type: TOOL_REQUEST };
-    const reply = this.turn.steps.has(this.#nameOf("tool", call.id))
+    const reply = this.#has("tool", call.id)
       ? null
       : await this.turn.wait(this.#nameOf("output", call.id), prompt, this.waiting);
-    return this.#settle(call.id, () => {
+    return this.#settle("tool", call.id, () => {
       if (isObject(reply) && typeof reply.errorText === "string") return failure(reply.errorText);
       if (isObject(reply)) return success(tool, call.id, call.arguments, reply.output);
       return failure("The page has given no result.");
     });
   }
 
-  /** The messages, with the stored outcomes in the place of the SDK's results. */
+  /** The messages, with the stored outcomes in the place of new results. `prepareStep` may have changed earlier ones. */
   async withOutcomes(messages: ModelMessage[]): Promise<ModelMessage[]> {
-    const asked = messages.findLastIndex(({ role }) => role === "user");
+    const said = messages.findLastIndex(({ role }) => role !== "tool");
     const stored = async <Each extends { type: string }>(part: Each): Promise<Each> => {
-      const result = part as Each & ToolResultPart;
-      if (part.type !== "tool-result" || !this.has(result.toolCallId)) return part;
-      const outcome = await this.#settle(result.toolCallId, () => ({ forModel: result.output }));
-      return { ...part, output: modelOutputOf(outcome) };
+      const { toolCallId: id, output } = part as Each & ToolResultPart;
+      if (part.type !== "tool-result" || !this.has(id) || this.#replaced.has(id)) return part;
+      this.#replaced.add(id);
+      return { ...part, output: await this.#forModel(id, () => ({ forModel: output })) };
     };
     return Promise.all(
       messages.map(async (message, index) =>
-        message.role === "tool" && index > asked
+        message.role === "tool" && index > said
           ? { ...message, content: await Promise.all(message.content.map(stored)) }
           : message,
       ),
@@ -183,16 +272,18 @@ export class Calls {
   }
 
   /** A person's refusal stands, even if the tool needs no approval any more. */
-  #settle(id: string, make: () => Outcome | Promise<Outcome>): Promise<Outcome> {
-    if (!this.#outcomes.has(id)) {
+  #settle(kind: Kind, id: string, make: () => Outcome | Promise<Outcome>): Promise<Outcome> {
+    const name = this.#nameOf(kind, id);
+    if (!this.#outcomes.has(name)) {
       const reply = this.turn.replies.get(this.#nameOf("approval", id));
       const { approved, reason } = verdictOf(reply === undefined ? true : reply);
-      this.#outcomes.set(
-        id,
-        this.turn.step(this.#nameOf("tool", id), approved ? make : () => denial(reason)),
-      );
+      this.#outcomes.set(name, this.turn.step(name, approved ? make : () => denial(reason)));
     }
-    return this.#outcomes.get(id)!;
+    return this.#outcomes.get(name)!;
+  }
+
+  #has(kind: Kind, id: string): boolean {
+    return this.turn.steps.has(this.#nameOf(kind, id));
   }
 
   #nameOf(kind: string, id: string): string {
@@ -222,42 +313,6 @@ async function lastOf(result: unknown): Promise<unknown> {
   return last;
 }
 
-async function success(
-  tool: Tool | undefined,
-  toolCallId: string,
-  input: unknown,
-  output: unknown = null,
-): Promise<Outcome> {
-  const made = await tool?.toModelOutput?.({ toolCallId, input, output });
-  if (made)
-    return {
-      forModel: made.type === "content" ? { ...made, value: made.value.map(storable) } : made,
-      output,
-    };
-  if (typeof output === "string") return { forModel: { type: "text", value: output.toWellFormed() } };
-  // As in the SDK, a number that JSON lacks becomes null.
-  return { forModel: { type: "json", value: JSON.parse(JSON.stringify(output)) as JSONValue } };
-}
-
-function failure(error: unknown): Outcome {
-  const text = typeof error === "string" || error instanceof Error ? String(error) : JSON.stringify(error);
-  return { forModel: { type: "error-text", value: (text ?? "unknown error").toWellFormed() } };
-}
-
-function denial(reason: string | undefined): Outcome {
-  return { forModel: { type: "execution-denied", reason } };
-}
-
-export function modelOutputOf({ forModel }: Outcome): ToolResultPart["output"] {
-  return forModel.type === "content" ? { ...forModel, value: forModel.value.map(revived) } : forModel;
-}
-
-function stateOf({ forModel: { type } }: Outcome): NonNullable<ResultPart["state"]> {
-  if (type === "execution-denied") return "output-denied";
-  return type.startsWith("error") ? "output-error" : "output-available";
-}
-
-function shownOf(outcome: Outcome): unknown {
-  if ("output" in outcome) return outcome.output;
-  return outcome.forModel.type === "execution-denied" ? outcome.forModel.reason : outcome.forModel.value;
+function mapTools(tools: ToolSet, change: (tool: Tool, name: string) => Tool): ToolSet {
+  return Object.fromEntries(Object.entries(tools).map(([name, tool]) => [name, change(tool, name)]));
 }

@@ -5,8 +5,12 @@
  * where the last one was without calling either (journal 4190).
  */
 
+import { once } from "node:events";
+
 import {
   type ModelMessage,
+  type Output,
+  type StepResult,
   type TextStreamPart,
   type ToolContent,
   type ToolSet,
@@ -17,16 +21,21 @@ import {
 import * as limits from "../limits.js";
 import type { Turn } from "../turns/attempt.js";
 import type { Part } from "../turns/browser.js";
-import { Calls, type Outcome, modelOutputOf } from "./calls.js";
-import { mayBeRefusal, postponementFor } from "./failures.js";
-import type { CallPart } from "./parts.js";
-import { messagesOf, withoutEarlierMedia } from "./prompt.js";
+import { Calls } from "./calls.js";
+import { delegate } from "./delegate.js";
+import { mayBeRefusal, postponeIfLimited } from "./failures.js";
+import { ownContentOf } from "./history.js";
+import { type Outcome, modelOutputOf } from "./outcomes.js";
+import { type CallPart, FINISH, OWN_RESPONSE } from "./parts.js";
+import { messagesOf, plainer } from "./prompt.js";
 import { Responses } from "./responses.js";
 
 export { messagesOf };
 
 /** The same as that of the SDK's `ToolLoopAgent`. */
 const DEFAULT_MAX_STEPS = 20;
+/** How long the tools beside an error may go on, as in the Python adapters. */
+const SIBLING_TIMEOUT_MS = 300_000;
 /** The turn gives the signal and gets the error, and text that readers have had cannot be taken back. */
 const REFUSED_OPTIONS = [
   "prompt",
@@ -36,7 +45,9 @@ const REFUSED_OPTIONS = [
   "experimental_steering",
 ] as const;
 
-type StreamOptions<Tools extends ToolSet> = Parameters<typeof streamText<Tools>>[0];
+type StreamOptions<Tools extends ToolSet> = Parameters<
+  typeof streamText<Tools, Record<string, unknown>, Output.Output>
+>[0];
 
 /** The options of `streamText`, and some more. */
 export type RunOptions<Tools extends ToolSet = ToolSet> = Omit<
@@ -69,39 +80,44 @@ export async function* run<Tools extends ToolSet>(
 interface Round {
   /** The prompt of its last step, or once it has succeeded, that and the step's own messages. */
   messages: ModelMessage[];
-  /** The calls that have had no result, by their ids. */
-  open: Map<string, CallPart>;
-  /** The ids of the SDK's requests for approval, by the calls' ids. */
-  approvals: Map<string, string>;
+  /** The SDK's requests for approval, by the calls' ids. */
+  approvals: Map<string, { approvalId: string; reason?: string }>;
   /** Whether it has failed between preparing a prompt and the start of the model's response. */
   hasFailedToAsk: boolean;
+  /** How many prompts have been prepared whose responses have not begun. */
+  unanswered: number;
+  /** The SDK's steps that have ended, and how many have been seen to begin. */
+  steps: readonly StepResult<ToolSet>[];
+  begunSteps: number;
 }
 
 class Run {
   readonly #turn: Turn;
-  readonly #options: Omit<RunOptions, "name" | "showResults" | "showSources" | "approvalTimeout">;
+  readonly #name: string;
+  readonly #options: RunOptions;
   readonly #showResults: NonNullable<RunOptions["showResults"]>;
   readonly #showSources: boolean;
   readonly #calls: Calls;
   readonly #responses: Responses;
   /** The names of the calls' tools, by the calls' ids. */
   readonly #toolNames = new Map<string, string>();
+  /** The calls that have had no result, by their ids. An approved one has it in the next round. */
+  readonly #open = new Map<string, CallPart>();
   /** Whether the last text would run into that of the next response. */
   #isMidWord = false;
   /** How many responses have begun, stored or new. */
   #begun = 0;
   #isPlayingBack: boolean;
 
-  constructor(
-    turn: Turn,
-    { name = "ai", showResults = false, showSources, approvalTimeout, ...options }: RunOptions,
-  ) {
+  constructor(turn: Turn, options: RunOptions) {
+    const { name = "ai", showResults = false, showSources, approvalTimeout: timeout } = options;
     limits.name("a run's name", name, 1);
     if (typeof showResults !== "boolean" && !Array.isArray(showResults))
       throw new TypeError("`showResults` must be true, false or a list of tools' names");
-    [this.#turn, this.#options, this.#showResults] = [turn, options, showResults];
+    [this.#turn, this.#name, this.#options, this.#showResults] = [turn, name, options, showResults];
     this.#showSources = showSources === true;
-    this.#calls = new Calls(turn, name, approvalTimeout === undefined ? {} : { timeout: approvalTimeout });
+    const hasTransform = [options.experimental_transform ?? []].flat().length > 0;
+    this.#calls = new Calls(turn, name, timeout === undefined ? {} : { timeout }, hasTransform);
     this.#responses = new Responses(turn, name, this.#calls);
     this.#isPlayingBack = this.#responses.stored > 0;
   }
@@ -123,83 +139,138 @@ class Run {
   async *#rounds(): AsyncGenerator<Part | undefined, void> {
     let messages: ModelMessage[] | undefined = this.#options.messages ?? messagesOf(this.#turn);
     while (messages) {
-      const round: Round = { messages, open: new Map(), approvals: new Map(), hasFailedToAsk: false };
+      const round: Round = {
+        ...{ messages, approvals: new Map() },
+        ...{ hasFailedToAsk: false, unanswered: 0, steps: [], begunSteps: 0 },
+      };
+      let result: ReturnType<typeof streamText>;
       try {
-        yield* this.#stream(round);
+        result = yield* this.#stream(round);
       } catch (error) {
+        await postponeIfLimited(error, this.#turn, this.#name);
         // An earlier turn's image that the model refuses would otherwise fail every later turn.
-        messages =
-          round.hasFailedToAsk && mayBeRefusal(error) ? withoutEarlierMedia(round.messages) : undefined;
-        if (!messages) throw postponementFor(error, this.#turn.attempt) ?? error;
-        console.warn("runnel: a model is asked again without earlier images and files: %s", String(error));
+        messages = round.hasFailedToAsk && mayBeRefusal(error) ? plainer(round.messages) : undefined;
+        if (!messages) throw error;
+        console.warn("runnel: a model is asked again with a plainer history: %s", String(error));
         continue;
       }
       const content: ToolContent = yield* this.#ask(round);
       messages = content.length ? [...round.messages, { role: "tool", content }] : undefined;
+      if (!messages) yield* this.#finish(result);
     }
   }
 
+  /** Says why the answer has ended, unless it is whole. An `output` that does not fit its schema fails the turn. */
+  async *#finish(result: ReturnType<typeof streamText>): AsyncGenerator<Part, void> {
+    const reason = await result.finishReason;
+    if (reason !== "stop") return yield { type: FINISH, reason };
+    try {
+      if (this.#options.output) await result.output;
+    } catch (error) {
+      yield { type: FINISH, reason: "error", rejected: true };
+      throw error;
+    }
+  }
+
+  #start(round: Round, abortSignal: AbortSignal): ReturnType<typeof streamText> {
+    const [options, calls] = [this.#options, this.#calls];
+    const { tools, prepareStep, stopWhen = isStepCount(DEFAULT_MAX_STEPS) } = options;
+    const repair = options.repairToolCall ?? options.experimental_repairToolCall;
+    return streamText(
+      delegate(options as StreamOptions<ToolSet>, {
+        messages: round.messages,
+        tools: tools && calls.stepped(tools, abortSignal),
+        stopWhen,
+        repairToolCall: repair && calls.steppedRepair(repair.bind(options)),
+        abortSignal,
+        // The stream has the error too.
+        onError() {},
+        prepareStep: async (step) => {
+          round.steps = [...step.steps];
+          const messages = await calls.withOutcomes(step.messages);
+          const own = (await prepareStep?.call(options, { ...step, messages })) ?? {};
+          round.messages = own.messages ?? messages;
+          round.unanswered++;
+          const model = this.#responses.stepped(own.model ?? step.model);
+          return delegate(own, { messages: round.messages, model });
+        },
+      }),
+    );
+  }
+
   /** Yields after each of the SDK's events, with its part if it has one. */
-  async *#stream(round: Round): AsyncGenerator<Part | undefined, void> {
-    const [{ tools, prepareStep, stopWhen = isStepCount(DEFAULT_MAX_STEPS) }, calls] = [
-      this.#options,
-      this.#calls,
+  async *#stream(round: Round): AsyncGenerator<Part | undefined, ReturnType<typeof streamText>> {
+    const [calls, ending] = [this.#calls, new AbortController()];
+    const signal = AbortSignal.any([this.#turn.signal, ending.signal]);
+    const result = this.#start(round, signal);
+    let [failure, patience]: [{ error: unknown } | undefined, NodeJS.Timeout | undefined] = [
+      undefined,
+      undefined,
     ];
-    const repair = this.#options.repairToolCall ?? this.#options.experimental_repairToolCall;
-    const ending = new AbortController();
-    let unanswered = 0;
-    const result = streamText({
-      ...this.#options,
-      messages: round.messages,
-      tools: tools && calls.stepped(tools),
-      stopWhen,
-      repairToolCall: repair && calls.steppedRepair(repair),
-      abortSignal: AbortSignal.any([this.#turn.signal, ending.signal]),
-      // The stream has the error too.
-      onError() {},
-      prepareStep: async (step) => {
-        const messages = await calls.withOutcomes(step.messages);
-        const own = await prepareStep?.({ ...step, messages });
-        round.messages = own?.messages ?? messages;
-        unanswered++;
-        return { ...own, messages: round.messages, model: this.#responses.stepped(own?.model ?? step.model) };
-      },
-    });
+    function fail(error: unknown): undefined {
+      failure ??= { error };
+      patience ??= setTimeout(() => ending.abort(), SIBLING_TIMEOUT_MS);
+    }
     try {
       let isNewResponse = true;
       for await (const event of calls.onceStored(result.stream)) {
         if (event.type === "error") {
-          round.hasFailedToAsk = unanswered > 0;
+          round.hasFailedToAsk = round.unanswered > 0;
           throw event.error;
         }
-        if (event.type === "abort") throw new Error(`the model's answer was aborted: ${event.reason}`);
-        if (event.type === "start-step") {
-          [isNewResponse, unanswered] = [true, unanswered - 1];
-          this.#begun++;
+        if (event.type === "abort") {
+          // The application's own timeout has passed, so no tool is waited for.
+          ending.abort();
+          throw new Error(`the model's answer was aborted: ${event.reason}`);
         }
-        const part = await this.#partOf(event, round);
+        if (event.type === "start-step") {
+          [isNewResponse, round.unanswered] = [true, round.unanswered - 1];
+          yield* this.#ownResponse(round);
+          this.#begun++;
+          round.begunSteps++;
+        }
+        const part = await this.#partOf(event, round).catch(fail);
         if (event.type === "finish-step") this.#isPlayingBack &&= this.#begun < this.#responses.stored;
         if (part?.type === "text") {
           if (isNewResponse && this.#isMidWord) yield { type: "text", text: "\n\n", break: true };
           [isNewResponse, this.#isMidWord] = [false, /\S/.test(part.text!.slice(-1))];
         }
         yield part;
+        // The results of the tools beside a failed one must still pass through the transforms.
+        if (failure && ![...this.#open.keys()].some((id) => calls.isExecuted(id))) break;
       }
+      if (failure) throw (failure as { error: unknown }).error;
+      round.steps = await result.steps;
+      yield* this.#ownResponse(round);
       const last = await result.finalStep;
       round.messages = [...round.messages, ...last.response.messages];
       // The SDK runs no tool of a response that was cut short, so nobody is asked about one either.
-      if (last.finishReason !== "stop" && last.finishReason !== "tool-calls") round.open.clear();
+      if (last.finishReason !== "stop" && last.finishReason !== "tool-calls") this.#open.clear();
+      return result;
     } catch (error) {
-      await calls.idle();
+      fail(error);
+      if (!signal.aborted) await Promise.race([calls.idle(), once(signal, "abort")]);
       // Later turns must know of the calls that have ended meanwhile, or the model would make them again.
-      for (const id of round.open.keys()) {
+      for (const id of this.#open.keys()) {
         const outcome = calls.storedOutcomeOf(id);
         if (outcome) yield this.#resultOf(id, outcome);
       }
-      throw error;
+      if (!this.#turn.signal.aborted) yield* this.#ownResponse(round);
+      throw failure!.error;
     } finally {
+      clearTimeout(patience);
       ending.abort();
     }
+  }
+
+  /** Stores what later turns need of the last response beyond its parts, such as the signature of its reasoning. */
+  async *#ownResponse(round: Round): AsyncGenerator<Part, void> {
+    const step = round.steps[round.begunSteps - 1];
+    if (!step) return;
+    const [content, name] = [ownContentOf(step.response.messages), `${this.#name}/said-${this.#begun}`];
+    if (!content) return;
+    await this.#turn.step(name, () => content);
+    yield { type: OWN_RESPONSE, result_step: name };
   }
 
   async #partOf(event: TextStreamPart<ToolSet>, round: Round): Promise<Part | undefined> {
@@ -207,9 +278,10 @@ class Run {
       case "text-delta":
       case "reasoning-delta":
         return event.text ? { type: event.type.replace("-delta", ""), text: event.text } : undefined;
-      case "file": {
+      case "file":
+      case "reasoning-file": {
         const { mediaType, base64 } = event.file;
-        return { type: "file", mediaType, url: `data:${mediaType};base64,${base64}` };
+        return { type: event.type, mediaType, url: `data:${mediaType};base64,${base64}` };
       }
       case "source": {
         if (!this.#showSources) return undefined;
@@ -219,27 +291,30 @@ class Run {
       case "tool-call": {
         const { toolCallId: id, toolName: name, input, providerExecuted } = event;
         const call: CallPart = { type: "tool_call", id, name, arguments: input ?? null };
+        const tool = this.#options.tools?.[name];
+        if (tool ? tool.type === "dynamic" : providerExecuted) call.dynamic = true;
         if (providerExecuted) call.provider_executed = true;
-        else if (!this.#options.tools?.[name]?.execute) call.page_id = `${this.#turn.id}/${id}`;
+        else if (!tool?.execute) call.page_id = `${this.#turn.id}/${id}`;
         this.#toolNames.set(id, name);
-        round.open.set(id, call);
-        return call;
+        this.#open.set(id, call);
+        return { ...call, step: this.#calls.stepOf(id) };
       }
       case "tool-approval-request":
-        if (!event.isAutomatic) round.approvals.set(event.toolCall.toolCallId, event.approvalId);
+        if (!event.isAutomatic) round.approvals.set(event.toolCall.toolCallId, event);
         return undefined;
       case "tool-approval-response":
         // The application's own policy has decided.
         if (!event.approved) await this.#calls.denied(event.toolCall.toolCallId, event.reason);
         return undefined;
       case "tool-output-denied":
-        round.open.delete(event.toolCallId);
+        this.#open.delete(event.toolCallId);
         return this.#resultOf(event.toolCallId, await this.#calls.denied(event.toolCallId, undefined));
       case "tool-result":
       case "tool-error": {
         if (event.type === "tool-result" && event.preliminary) return undefined;
-        round.open.delete(event.toolCallId);
-        return this.#resultOf(event.toolCallId, await this.#calls.ended(event));
+        this.#open.delete(event.toolCallId);
+        const tool = this.#options.tools?.[event.toolName];
+        return this.#resultOf(event.toolCallId, await this.#calls.ended(event, tool));
       }
       default:
         return undefined;
@@ -247,12 +322,12 @@ class Run {
   }
 
   /** Waits for people and pages, one call after another, and gives what the model is to be told. */
-  async *#ask({ open, approvals }: Round): AsyncGenerator<Part, ToolContent> {
+  async *#ask({ approvals }: Round): AsyncGenerator<Part, ToolContent> {
     const content: ToolContent = [];
-    for (const [toolCallId, call] of open) {
-      const [approvalId, providerExecuted] = [approvals.get(toolCallId), call.provider_executed];
-      if (approvalId !== undefined) {
-        const verdict = await this.#calls.approval(call);
+    for (const [toolCallId, call] of this.#open) {
+      const [request, providerExecuted] = [approvals.get(toolCallId), call.provider_executed];
+      if (request) {
+        const [{ approvalId }, verdict] = [request, await this.#calls.approval(call, request.reason)];
         content.push({ type: "tool-approval-response", approvalId, providerExecuted, ...verdict });
         if (!verdict.approved) continue;
       }
@@ -260,6 +335,7 @@ class Run {
       if (providerExecuted || tool?.execute) continue;
       const outcome = await this.#calls.fromPage(call, tool);
       content.push({ type: "tool-result", toolCallId, toolName: call.name, output: modelOutputOf(outcome) });
+      this.#open.delete(toolCallId);
       yield this.#resultOf(toolCallId, outcome);
     }
     return content;

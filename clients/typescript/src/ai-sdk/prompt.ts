@@ -1,20 +1,17 @@
 /** Makes a model's prompt of a turn and its branch. */
 
-import { createHash } from "node:crypto";
-
-import type { AssistantContent, FilePart, FileUIPart, ModelMessage, TextPart, ToolResultPart } from "ai";
+import type { FilePart, ModelMessage, TextPart } from "ai";
 
 import type { Turn } from "../turns/attempt.js";
-import type { Part } from "../turns/browser.js";
-import { type Outcome, modelOutputOf } from "./calls.js";
-import { isObject, userMessageOf } from "./content.js";
-import { type ResultPart, isCall, resultsByCall } from "./parts.js";
+import { userMessageOf } from "./content.js";
+import { answerOf } from "./history.js";
+import { fileOf, noteOf, textOf } from "./prompt-parts.js";
 
 /** The turn's history and its message. A failed turn's images and files are left out, as they may be why it failed. */
 export function messagesOf(turn: Pick<Turn, "history" | "content">): ModelMessage[] {
-  const earlier = turn.history.flatMap(({ id, content, parts, status }) => {
-    const messages = [...questionOf(content), ...answerOf(id, parts)];
-    return status === "failed" ? messages.map(withoutMedia) : messages;
+  const earlier = turn.history.flatMap((it) => {
+    const messages = [...questionOf(it.content), ...answerOf(it)];
+    return it.status === "failed" ? messages.map(withoutMedia) : messages;
   });
   return [...earlier, ...questionOf(turn.content)];
 }
@@ -28,53 +25,33 @@ function questionOf(value: unknown): ModelMessage[] {
   return [{ role: "user", content: content.length ? content : [textOf("[The message is empty.]")] }];
 }
 
-function fileOf(part: FileUIPart): FilePart | TextPart {
-  const { url, mediaType, filename } = part;
-  return URL.canParse(url) ? { type: "file", data: new URL(url), mediaType, filename } : noteOf(part);
-}
-
-/** Models refuse a call without a result, as a stop leaves, and know a provider's own tools only from that provider. */
-function answerOf(turnId: string, parts: readonly Part[]): ModelMessage[] {
-  const [messages, resultOf] = [[] as ModelMessage[], resultsByCall(parts)];
-  let [said, results] = [[] as Exclude<AssistantContent, string>, [] as ToolResultPart[]];
-  function endResponse(): void {
-    if (said.length) messages.push({ role: "assistant", content: said });
-    if (results.length) messages.push({ role: "tool", content: results });
-    [said, results] = [[], []];
-  }
-  for (const [index, part] of parts.entries()) {
-    if (part.type === "tool_result" && results.length) endResponse();
-    if (part.type === "text" && part.text?.trim()) said.push(textOf(part.text));
-    if (part.type === "file" && typeof part.url === "string" && typeof part.mediaType === "string")
-      said.push(fileOf({ type: "file", url: part.url, mediaType: part.mediaType }));
-    if (!isCall(part) || part.provider_executed || !resultOf.has(part)) continue;
-    // Some models reuse their ids, and others want 9 characters.
-    const toolCallId = createHash("sha256").update(`${turnId}/${index}`).digest("hex").slice(0, 9);
-    const output = outputOf(resultOf.get(part)!);
-    // A model may make up a tool, with a name that its provider then refuses.
-    const toolName =
-      output.type === "error-text" ? part.name.replace(/[^\w-]|^$/g, "_").slice(0, 64) : part.name;
-    const call = { toolCallId, toolName };
-    // A call whose arguments were no JSON has them as text, which models refuse.
-    said.push({ type: "tool-call", ...call, input: isObject(part.arguments) ? part.arguments : {} });
-    results.push({ type: "tool-result", ...call, output });
-  }
-  endResponse();
-  return messages;
-}
-
-function outputOf({ state, result = null }: ResultPart): ToolResultPart["output"] {
-  // Another handler's parts may have a `state` of their own.
-  if (state && isObject(result) && isObject(result.forModel))
-    return modelOutputOf(result as unknown as Outcome);
-  return { type: "text", value: typeof result === "string" ? result : JSON.stringify(result) };
-}
-
-/** Puts a note in the place of each image and file before the user's last message. Gives nothing if there is none. */
-export function withoutEarlierMedia(messages: ModelMessage[]): ModelMessage[] | undefined {
+/**
+ * The messages, with less before the user's last one, for a model that has refused them. Notes first take the place of
+ * images and files. Then what only one provider may know is left out. Gives nothing if there is neither.
+ */
+export function plainer(messages: ModelMessage[]): ModelMessage[] | undefined {
   const asked = messages.findLastIndex(({ role }) => role === "user");
-  const fewer = messages.map((message, index) => (index < asked ? withoutMedia(message) : message));
-  return fewer.some((message, index) => message !== messages[index]) ? fewer : undefined;
+  for (const without of [withoutMedia, withoutProvidersOwn]) {
+    const fewer = messages.map((message, index) => (index < asked ? without(message) : message));
+    if (fewer.some((message, index) => message !== messages[index]))
+      return fewer.filter(({ content }) => content.length);
+  }
+  return undefined;
+}
+
+/** Gives the message itself if it has no reasoning, no provider's metadata and no call that a provider has made. */
+function withoutProvidersOwn(message: ModelMessage): ModelMessage {
+  if (message.role !== "assistant" || typeof message.content === "string") return message;
+  const kept = message.content.filter(
+    (part) =>
+      part.type === "text" || part.type === "file" || (part.type === "tool-call" && !part.providerExecuted),
+  );
+  if (
+    kept.length === message.content.length &&
+    !kept.some((it) => "providerOptions" in it && it.providerOptions)
+  )
+    return message;
+  return { ...message, content: kept.map((part) => ({ ...part, providerOptions: undefined })) };
 }
 
 /** Gives the message itself if it has no media. */
@@ -89,13 +66,4 @@ function withoutMedia(message: ModelMessage): ModelMessage {
   });
   const isSame = content.every((part, index) => part === message.content[index]);
   return isSame ? message : ({ ...message, content } as ModelMessage);
-}
-
-function noteOf({ type, mediaType }: { type: string; mediaType?: string | undefined }): TextPart {
-  return textOf(`[The ${(mediaType ?? type).startsWith("image") ? "image" : "file"} is left out.]`);
-}
-
-/** Providers refuse half of a surrogate pair. */
-function textOf(text: string): TextPart {
-  return { type: "text", text: text.toWellFormed() };
 }

@@ -4,18 +4,17 @@ import { Chat, type UseChatHelpers, useChat } from "@ai-sdk/react";
 import type { ChatInit, ChatTransport, UIMessage } from "ai";
 import { useEffect, useMemo, useRef } from "react";
 
-import { type Conversation, type ConversationOptions, HttpError, type TurnState } from "../turns/browser.js";
+import { type Conversation, HttpError, type TurnState, UnknownOutcome } from "../turns/browser.js";
 import { isObject } from "./content.js";
 import { approvalIdOf } from "./messages.js";
 import { TOOL_REQUEST } from "./parts.js";
-import { Transport } from "./transport.js";
+import { Transport, type TransportOptions } from "./transport.js";
 
 export type { AnswerMetadata } from "./messages.js";
+export { CUT_SHORT } from "./parts.js";
 
 export interface RunnelChatOptions<Message extends UIMessage = UIMessage>
-  extends
-    Pick<ChatInit<Message>, "onError" | "onFinish" | "onToolCall" | "generateId">,
-    Pick<ConversationOptions, "last" | "storage" | "fetch"> {}
+  extends Pick<ChatInit<Message>, "onError" | "onFinish" | "onToolCall" | "generateId">, TransportOptions {}
 
 /** A `Chat` whose messages are always the latest branch of a stored conversation. Give it to `useChat({ chat })`. */
 export class RunnelChat<Message extends UIMessage = UIMessage> extends Chat<Message> {
@@ -55,11 +54,15 @@ export class RunnelChat<Message extends UIMessage = UIMessage> extends Chat<Mess
     };
     this.addToolApprovalResponse = async ({ id, approved, reason }) => {
       const turn = this.#transport.conversation.turns.find((it) => approvalIdOf(it) === id);
-      if (turn)
-        await this.#transport.conversation
-          .reply(turn, { approved, reason })
-          .catch((error) => this.#fail(error));
-      else this.#fail(new HttpError(409, "the call is not waiting for approval"));
+      if (!turn || transport.isStopping(turn))
+        return this.#fail(new HttpError(409, "the call is not waiting for approval"));
+      const { conversation } = transport;
+      await conversation.reply(turn, { approved, reason }).catch((error) => {
+        // It is no error that the user has changed their mind. The answer shows what has counted.
+        const last = conversation.pendingReplies.find(({ cursor }) => cursor === turn.cursor);
+        const isReplaced = (last && last.error === undefined) || transport.isStopping(turn);
+        if (!isReplaced) this.#fail(error);
+      });
     };
     this.addToolOutput = this.addToolResult = async ({ toolCallId, state, output, errorText }) => {
       this.#outputs.set(toolCallId, state === "output-error" ? { errorText } : { output });
@@ -70,6 +73,11 @@ export class RunnelChat<Message extends UIMessage = UIMessage> extends Chat<Mess
   /** The stored turns of all branches, and the state of the connection. A server that renders the page has none. */
   get conversation(): Conversation | undefined {
     return this.#transport.isOpen ? this.#transport.conversation : undefined;
+  }
+
+  /** The answers that edits and regenerations have replaced. Their calls have had their effects all the same. */
+  get replaced(): Message[] {
+    return this.#transport.isOpen ? (this.#transport.replaced() as Message[]) : [];
   }
 
   /** Loads the conversation and follows it, until `dispose` or a refusal, such as a 403. This stops no answer. */
@@ -91,6 +99,7 @@ export class RunnelChat<Message extends UIMessage = UIMessage> extends Chat<Mess
     this.messages = transport.messages() as Message[];
     transport.endStreams();
     transport.stopHiddenWait();
+    this.#clearDoubt();
     const isIdle = this.status === "ready" || this.status === "error";
     if (isIdle && transport.refusal && this.error !== transport.refusal) this.#fail(transport.refusal);
     if (transport.isFollowing) {
@@ -100,6 +109,14 @@ export class RunnelChat<Message extends UIMessage = UIMessage> extends Chat<Mess
       void this.resumeStream();
     }
     this.#serveToolRequest();
+  }
+
+  /** A request is no longer in doubt once its turn is seen to have ended. */
+  #clearDoubt(): void {
+    const { error } = this;
+    if (!(error instanceof UnknownOutcome)) return;
+    if (this.#transport.conversation.turns.some(({ id, ended_at }) => id === error.id && ended_at !== null))
+      this.clearError();
   }
 
   #serveToolRequest(): void {
@@ -138,7 +155,7 @@ export class RunnelChat<Message extends UIMessage = UIMessage> extends Chat<Mess
 export function useRunnelChat<Message extends UIMessage = UIMessage>(
   url: string,
   options: RunnelChatOptions<Message> & { throttle?: number } = {},
-): UseChatHelpers<Message> & { chat: RunnelChat<Message> } {
+): UseChatHelpers<Message> & { chat: RunnelChat<Message>; conversation: Conversation | undefined } {
   const latest = useRef(options);
   useEffect(() => void (latest.current = options));
   const chat = useMemo(
@@ -156,5 +173,5 @@ export function useRunnelChat<Message extends UIMessage = UIMessage>(
     chat.open();
     return () => void chat.dispose();
   }, [chat]);
-  return { ...useChat({ chat, throttle: options.throttle }), chat };
+  return { ...useChat({ chat, throttle: options.throttle }), chat, conversation: chat.conversation };
 }

@@ -12,6 +12,9 @@ type Chunk = Response["stream"] extends ReadableStream<infer Each> ? Each : neve
 /** These say nothing that the rest of a whole response does not. */
 const UNSTORED = ["stream-start", "raw", "ping", "tool-input-start", "tool-input-delta", "tool-input-end"];
 
+/** The ids of each attempt's calls. All runs of a turn share them, since an id goes into a key for idempotency. */
+const usedIds = new WeakMap<Turn, Set<string>>();
+
 /** The responses of one run, which are numbered in their order. */
 export class Responses {
   #count = 0;
@@ -23,6 +26,7 @@ export class Responses {
     private readonly run: string,
     private readonly calls: Calls,
   ) {
+    if (!usedIds.has(turn)) usedIds.set(turn, new Set());
     while (turn.steps.has(this.#nameOf(this.stored + 1))) this.stored++;
   }
 
@@ -59,7 +63,10 @@ export class Responses {
         (chunks) => {
           this.#count++;
           for (const chunk of chunks) {
-            if (chunk.type === "tool-call") this.calls.add(chunk.toolCallId);
+            if (chunk.type === "tool-call") {
+              this.calls.add(chunk.toolCallId);
+              usedIds.get(this.turn)!.add(chunk.toolCallId);
+            }
             if (!isLive || chunk.type === "finish") reader?.enqueue(playedBack(chunk));
           }
           reader?.close();
@@ -72,16 +79,19 @@ export class Responses {
   }
 
   async #record(stream: ReadableStream<Chunk>, passOn: (chunk: Chunk) => void): Promise<Chunk[]> {
-    const [chunks, ids] = [[] as Chunk[], new Set<string>()];
+    const [chunks, ids, used] = [[] as Chunk[], [] as string[], usedIds.get(this.turn)!];
     for await (let chunk of stream) {
       if (chunk.type === "error") throw chunk.error;
       if (chunk.type === "tool-call" && !chunk.providerExecuted) {
         // Some models reuse their ids, even within a response.
         let toolCallId = chunk.toolCallId;
-        for (let copy = 2; ids.has(toolCallId) || this.calls.has(toolCallId); copy++)
+        for (let copy = 2; ids.includes(toolCallId) || used.has(toolCallId); copy++)
           toolCallId = `${chunk.toolCallId}-${copy}`;
-        ids.add(toolCallId);
         chunk = { ...chunk, toolCallId };
+      }
+      if (chunk.type === "tool-call" && !ids.includes(chunk.toolCallId)) {
+        ids.push(chunk.toolCallId);
+        this.calls.expect(ids);
       }
       if (chunk.type === "finish") this.turn.addUsage(usageOf(chunk));
       else passOn(chunk);

@@ -7,12 +7,26 @@
 
 import { type ChatTransport, type UIMessage, type UIMessageChunk, generateId } from "ai";
 
-import { Conversation, type ConversationOptions, type TurnState } from "../turns/browser.js";
+import {
+  Conversation,
+  type ConversationOptions,
+  HttpError,
+  type PendingMessage,
+  type TurnState,
+} from "../turns/browser.js";
 import { contentOf, userMessageOf } from "./content.js";
-import { answerOf } from "./messages.js";
+import { type Asking, answerOf, finishReasonOf } from "./messages.js";
 
 type Request = Parameters<ChatTransport<UIMessage>["sendMessages"]>[0];
 type Stream = ReadableStreamDefaultController<UIMessageChunk>;
+
+export interface TransportOptions extends Pick<ConversationOptions, "last" | "fetch"> {
+  /** Keeps messages, replies and stops through a reload. By default a page's `sessionStorage`, and null for none. */
+  storage?: ConversationOptions["storage"] | null;
+}
+
+/** The statuses with which a server refuses a message for what it is. */
+const BAD_MESSAGE = [400, 413];
 
 export class Transport implements ChatTransport<UIMessage> {
   #conversation: Conversation | undefined;
@@ -25,9 +39,14 @@ export class Transport implements ChatTransport<UIMessage> {
   /** A turn's state never changes, so React can tell the unchanged messages by their identity. */
   readonly #shown = new WeakMap<TurnState, UIMessage[]>();
 
+  /** For each failed message that the user has gone on from, the id of the next one, in front of which it is shown. */
+  readonly #successors = new Map<string, string>();
+  /** The messages that no repeat could store. */
+  readonly #bad = new Set<string>();
+
   constructor(
     private readonly url: string,
-    private readonly options: Pick<ConversationOptions, "last" | "storage" | "fetch">,
+    private readonly options: TransportOptions,
     private readonly onChange: () => void,
   ) {}
 
@@ -40,6 +59,7 @@ export class Transport implements ChatTransport<UIMessage> {
     if (this.#conversation) return this.#conversation;
     const opened: Conversation = new Conversation(this.url, this.onChange, {
       ...this.options,
+      storage: this.options.storage === null ? undefined : (this.options.storage ?? pageStorage()),
       onStatus: this.onChange,
       onError: (error) => {
         if (opened.connection !== "closed") return console.warn("runnel:", error);
@@ -59,13 +79,36 @@ export class Transport implements ChatTransport<UIMessage> {
     [this.#conversation, this.#refusal] = [undefined, undefined];
   }
 
-  /** The latest branch, with this page's messages that are on their way. */
+  /** The latest branch, with this page's messages that are on their way or have failed. */
   messages(): UIMessage[] {
     const { turns, pending } = this.#branch();
-    return [
+    const messages = [
       ...turns.flatMap((turn) => this.#messagesOf(turn)),
       ...pending.map(({ id, content }) => userMessageOf(id, content)),
     ];
+    for (const { id, content } of this.conversation.pending.filter(isFailed)) {
+      const next = messages.findIndex((it) => it.id === this.#successors.get(id));
+      messages.splice(next < 0 ? messages.length : next, 0, userMessageOf(id, content));
+    }
+    return messages;
+  }
+
+  /** The answers that edits and regenerations have taken off the branch. Their calls have had their effects. */
+  replaced(): UIMessage[] {
+    const shown = new Set(this.#branch().turns);
+    return this.conversation.turns.flatMap((turn) =>
+      shown.has(turn) ? [] : this.#messagesOf(turn).slice(1),
+    );
+  }
+
+  /** Whether the turn is stopping, or this page owes it a stop. */
+  isStopping(turn: TurnState): boolean {
+    const { conversation } = this;
+    return (
+      turn.stopping ||
+      this.#stopped.has(turn.id) ||
+      (conversation.pendingReply(turn) === undefined && !conversation.canReply(turn, true))
+    );
   }
 
   /** Whether an answer is on its way that no stream follows. */
@@ -84,10 +127,13 @@ export class Transport implements ChatTransport<UIMessage> {
     if (headers) throw new TypeError("give headers through the option `fetch`");
     const old = conversation.turns.find(({ id }) => id === message.id);
     const unsent = conversation.pending.find(({ id }) => id === message.id);
-    const isUnchanged = old && this.#shown.get(old)?.[0] === message && body === undefined;
-    const content = isUnchanged ? old.content : contentOf(message, body);
     // A repeat of a message that has failed keeps its id, since the first may have arrived.
-    const isRepeat = unsent?.status === "failed" && trigger === "regenerate-message";
+    const isRepeat =
+      unsent?.status === "failed" &&
+      trigger === "regenerate-message" &&
+      JSON.stringify(userMessageOf(unsent.id, unsent.content)) === JSON.stringify(message);
+    const same = isRepeat ? unsent : old && this.#shown.get(old)?.[0] === message ? old : undefined;
+    const content = same && body === undefined ? same.content : contentOf(message, body);
     const id = (old || unsent) && !isRepeat ? generateId() : message.id;
     const replaced = old ?? (isRepeat ? undefined : unsent);
     const earlierIds = new Set(messages.slice(0, -1).map((it) => it.id));
@@ -95,8 +141,16 @@ export class Transport implements ChatTransport<UIMessage> {
     if (replaced && parent === undefined)
       parent = conversation.turns.findLast((it) => earlierIds.has(it.id))?.id ?? null;
 
-    for (const it of conversation.pending)
-      if (it.status === "failed" && it.id !== id) conversation.discard(it.id);
+    this.#successors.delete(id);
+    for (const it of conversation.pending.filter(isFailed)) {
+      if (it.id === id) continue;
+      if (it === replaced || this.#bad.delete(it.id)) conversation.discard(it.id);
+      else if (!this.#successors.has(it.id)) this.#successors.set(it.id, id);
+    }
+    // An approval that has not left the page must not arrive before the message that takes it back.
+    const heldBack = conversation.pendingReplies.filter(({ status }) => status === "unsent");
+    if (conversation.connection === "connecting")
+      this.stop((it) => heldBack.some((reply) => reply.id === it)).catch(ignore);
     // The new turn would be queued behind those that it replaces, which the page no longer shows.
     if (replaced) this.stop((it) => !earlierIds.has(it)).catch(ignore);
     // As in the SDK, a new message takes the place of an approval that is open, unless the message is refused.
@@ -109,6 +163,7 @@ export class Transport implements ChatTransport<UIMessage> {
       await sending;
     } catch (error) {
       this.#streams.delete(id);
+      if (error instanceof HttpError && BAD_MESSAGE.includes(error.status)) this.#bad.add(id);
       if (waiting) this.#stopped.delete(waiting.id);
       throw error;
     }
@@ -126,6 +181,11 @@ export class Transport implements ChatTransport<UIMessage> {
     const conversation = this.#conversation;
     if (!conversation) return;
     const ids = [
+      // After a reload, a reply may be known before its turn is.
+      ...conversation.pendingReplies.filter(
+        ({ id, status }) =>
+          (status === "unsent" || status === "sending") && !conversation.turns.some((it) => it.id === id),
+      ),
       ...conversation.turns.filter(({ ended_at }) => ended_at === null),
       ...conversation.pending.filter(({ status }) => status !== "failed"),
     ].map(({ id }) => id);
@@ -152,7 +212,8 @@ export class Transport implements ChatTransport<UIMessage> {
       const turn = turns.find((it) => it.id === id);
       if (turn?.status === "failed")
         stream.enqueue({ type: "error", errorText: turn.error?.message ?? "the answer has failed" });
-      else if (turn?.status === "completed") stream.enqueue({ type: "finish", finishReason: "stop" });
+      else if (turn?.status === "completed")
+        stream.enqueue({ type: "finish", finishReason: finishReasonOf(turn) ?? "stop" });
       else if (turn?.status === "waiting") stream.enqueue({ type: "finish", finishReason: "tool-calls" });
       if (this.#refusal) stream.error(this.#refusal);
       else stream.close();
@@ -185,9 +246,10 @@ export class Transport implements ChatTransport<UIMessage> {
     );
   }
 
+  /** An edit that has failed replaces nothing. */
   #branch(): Pick<Conversation, "turns" | "pending"> {
     const { conversation } = this;
-    const { pending } = conversation;
+    const pending = conversation.pending.filter((it) => !isFailed(it));
     const edit = pending.findLastIndex(({ parent }) => parent !== undefined);
     const parent = pending[edit]?.parent;
     return {
@@ -200,10 +262,9 @@ export class Transport implements ChatTransport<UIMessage> {
   #busyIds(): string[] {
     const { turns, pending } = this.#branch();
     if (this.conversation.connection === "closed" || turns.some((turn) => this.#isWaiting(turn))) return [];
-    return [
-      ...turns.filter(({ ended_at }) => ended_at === null),
-      ...pending.filter(({ status }) => status !== "failed"),
-    ].flatMap(({ id }) => (this.#stopped.has(id) ? [] : [id]));
+    return [...turns.filter(({ ended_at }) => ended_at === null), ...pending].flatMap(({ id }) =>
+      this.#stopped.has(id) ? [] : [id],
+    );
   }
 
   #isWaiting(turn: TurnState): boolean {
@@ -211,14 +272,41 @@ export class Transport implements ChatTransport<UIMessage> {
     return isOpen && this.conversation.pendingReply(turn) === undefined;
   }
 
+  /** A reply stays in a page that is not connected, so the question is still open there. */
+  #askingOf(turn: TurnState): Asking {
+    const { conversation } = this;
+    if (
+      conversation.connection === "connecting" &&
+      conversation.canReply(turn, true) &&
+      !this.isStopping(turn)
+    )
+      return {};
+    return { reply: conversation.pendingReply(turn), isStopped: this.isStopping(turn) };
+  }
+
   #messagesOf(turn: TurnState): UIMessage[] {
     const known = this.#shown.get(turn);
     // A waiting turn shows this page's reply too.
     if (known && !turn.wait) return known;
-    const answer = answerOf(turn, this.conversation.pendingReply(turn));
+    const answer = answerOf(turn, this.#askingOf(turn));
     const messages = [known?.[0] ?? userMessageOf(turn.id, turn.content), ...(answer ? [answer] : [])];
     this.#shown.set(turn, messages);
     return messages;
+  }
+}
+
+function isFailed({ status }: PendingMessage): boolean {
+  return status === "failed";
+}
+
+/** Gives nothing outside a page, or if the browser refuses. */
+function pageStorage(): ConversationOptions["storage"] {
+  try {
+    return "document" in globalThis
+      ? (globalThis as { sessionStorage?: ConversationOptions["storage"] }).sessionStorage
+      : undefined;
+  } catch {
+    return undefined;
   }
 }
 
