@@ -1,33 +1,38 @@
 "use client";
 
-import { isToolUIPart } from "ai";
 import { useRunnelChat } from "runnel-client/ai-sdk/react";
+
+import { Message } from "./message";
+import { Notices } from "./notices";
 
 export function Chat({ id }: { id: string }) {
   const chat = useRunnelChat(`/api/chat/${id}`);
+  function send(form: FormData): void {
+    const text = `${form.get("text")}`;
+    if (text.trim()) void chat.sendMessage({ text });
+  }
   return (
     <main data-status={chat.status}>
-      {chat.messages.map((message) => (
-        <p key={message.id}>
-          {message.parts.map((part, index) => {
-            if (part.type === "text") return part.text;
-            if (!isToolUIPart(part) || part.state !== "approval-requested") return null;
-            const reply = (approved: boolean) =>
-              chat.addToolApprovalResponse({ id: part.approval.id, approved });
-            return (
-              <span key={index}>
-                {JSON.stringify(part.input)} <button onClick={() => reply(true)}>Approve</button>
-                <button onClick={() => reply(false)}>Deny</button>
-              </span>
-            );
-          })}
-        </p>
-      ))}
-      <form action={(form) => void chat.sendMessage({ text: `${form.get("text")}` })}>
-        <input name="text" aria-label="Message" />
+      <div className="scroller">
+        <div role="log">
+          {chat.messages.map((message) => (
+            <Message key={message.id} chat={chat} message={message} />
+          ))}
+        </div>
+      </div>
+      <Notices chat={chat} />
+      <form action={send}>
+        <label>
+          Message <input name="text" autoComplete="off" required />
+        </label>
+        <button>Send</button>
+        <button type="button" onClick={chat.stop}>
+          Stop
+        </button>
+        <button type="button" disabled={!chat.messages.length} onClick={() => chat.regenerate()}>
+          Regenerate
+        </button>
       </form>
-      <button onClick={chat.stop}>Stop</button> <button onClick={() => chat.regenerate()}>Regenerate</button>
-      <output>{chat.error?.message}</output>
     </main>
   );
 }

@@ -1,5 +1,7 @@
 import type { ReactNode } from "react";
 
+import "./style.css";
+
 export default function Layout({ children }: { children: ReactNode }) {
   return (
     <html lang="en">

@@ -21,6 +21,9 @@ after(async () => {
   await Promise.all([browser.close(), cluster.stop()]);
 });
 
+const CALL = 'refund({"order":7}): ';
+const ASKING = `${CALL}It needs your approval.ApproveDeny`;
+
 const servers: Next[] = [];
 const site = `http://127.0.0.1:${await forward(() => servers.find(({ port }) => port)?.port)}`;
 
@@ -46,10 +49,29 @@ async function say(page: Page, text: string): Promise<void> {
   await page.keyboard.press("Enter");
 }
 
+function click(page: Page, name: string): Promise<void> {
+  return page.getByRole("button", { name }).click();
+}
+
+/** Kills the server, and waits until the page has noticed. */
+async function kill(server: Next, page: Page): Promise<void> {
+  server.child.kill("SIGKILL");
+  await server.exited;
+  await page.getByText("Connecting…").waitFor();
+}
+
+/** The page gives a request up after 30 s by this clock. */
+async function outlastRetries(page: Page): Promise<void> {
+  await page.evaluate(() => {
+    const now = performance.now.bind(performance);
+    performance.now = () => now() + 60_000;
+  });
+}
+
 async function shows(page: Page, status: string, ...messages: string[]): Promise<void> {
   const seen = async () => [
     await page.locator("main").getAttribute("data-status"),
-    ...(await page.locator("main p").allTextContents()),
+    ...(await page.locator("article").allTextContents()),
   ];
   const wanted = [status, ...messages];
   await until(async () => `${await seen()}` === `${wanted}`).catch(async () =>
@@ -116,22 +138,23 @@ test("an approval outlasts its server, a stop ends the model's request, and a re
   const first = await start(t);
   const page = await open(t, "/refund");
   await say(page, "Refund");
-  await shows(page, "ready", "Refund", '{"order":7} ApproveDeny');
+  await shows(page, "ready", "Refund", ASKING);
   const second = await start(t);
   first.child.kill("SIGKILL");
   await first.exited;
   await page.reload();
   const begun = `Answer ${model.requests + 1} begins. `;
-  await page.getByText("Approve").click();
-  await shows(page, "streaming", "Refund", begun);
-  await page.getByText("Stop").click();
-  await shows(page, "ready", "Refund", begun);
+  await click(page, "Approve");
+  await shows(page, "streaming", "Refund", `${CALL}It has run.${begun}`);
+  await click(page, "Stop");
+  await shows(page, "ready", "Refund", `${CALL}It has run.${begun}Stopped.`);
   await until(() => !model.waiting.size);
   equal((first.printed + second.printed).match(/refunding 7/g)!.length, 1);
   ok(!(await (await fetch(`${site}/api/chat/refund/turns`)).text()).includes("receipt"));
 
-  await page.getByText("Regenerate").click();
-  await shows(page, "ready", "Refund", '{"order":7} ApproveDeny');
+  await click(page, "Regenerate");
+  await shows(page, "ready", "Refund", ASKING);
+  await page.getByText(`In answers that you have replaced: ${CALL}It has run.`).waitFor();
 });
 
 test("SIGTERM lets a running answer end, takes no new turn, and exits although a page is open", async (t) => {
@@ -151,4 +174,86 @@ test("SIGTERM lets a running answer end, takes no new turn, and exits although a
   deepEqual([status, attempt, late.status, late.attempt], ["completed", 1, "queued", 0]);
   await start(t);
   await shows(page, "ready", "Hello", `${begun}It ends.`);
+});
+
+test("a message outlasts an outage and a reload, and is stored once", async (t) => {
+  const [server, page] = [await start(t), await open(t, "/unsent")];
+  await kill(server, page);
+  await say(page, "Break");
+  await page.getByText("Sending…").waitFor();
+  await outlastRetries(page);
+  await page.getByText("Sending failed").waitFor();
+  await say(page, "Refund");
+  await start(t);
+  await page.reload();
+  await page.getByRole("button", { name: "Approve" }).waitFor();
+  await click(page, "Try again");
+  const failed = "This answer has failed: the handler has failed.";
+  const lines = ["Refund", `${CALL}The call was not made.Stopped.`, "Break", failed];
+  await shows(page, "error", ...lines);
+  await page.reload();
+  await shows(page, "ready", ...lines);
+  equal((await turns.read("unsent")).length, 2);
+});
+
+test("an approval in an outage can be taken back, and no refund is made", async (t) => {
+  const first = servers.length;
+  let server = await start(t);
+  const notMade = `${CALL}The call was not made.Stopped.`;
+  const ways: Record<string, (page: Page) => Promise<string[]>> = {
+    async deny(page) {
+      await click(page, "Deny");
+      return [`${CALL}It was denied.Answer ${model.requests + 1} begins. It ends.`];
+    },
+    async stop(page) {
+      await click(page, "Stop");
+      await page.getByRole("button", { name: "Approve" }).waitFor({ state: "detached" });
+      await outlastRetries(page);
+      await page.locator(".error").waitFor();
+      return [notMade];
+    },
+    async message(page) {
+      await say(page, "No, wait");
+      await page.getByText("Sending…").waitFor();
+      return [notMade, "No, wait", `Answer ${model.requests + 1} begins. It ends.`];
+    },
+  };
+  for (const [name, takeBack] of Object.entries(ways)) {
+    const page = await open(t, `/${name}`);
+    await say(page, "Refund");
+    await shows(page, "ready", "Refund", ASKING);
+    await kill(server, page);
+    await click(page, "Approve");
+    await page.getByText("has not been sent yet").waitFor();
+    const lines = await takeBack(page);
+    server = await start(t);
+    await until(
+      async () => (
+        model.release(),
+        (await turns.read(name)).filter((it) => it.ended_at).length === Math.ceil(lines.length / 2)
+      ),
+    );
+    await shows(page, "ready", "Refund", ...lines);
+    equal(await page.locator(".error").count(), 0);
+  }
+  ok(servers.slice(first).every(({ printed }) => !printed.includes("refunding")));
+});
+
+test("a phone shows a long chat's end and its buttons, and an empty message is not sent", async (t) => {
+  await start(t);
+  const page = await open(t, "/phone");
+  await page.setViewportSize({ width: 390, height: 600 });
+  ok(await page.getByRole("button", { name: "Regenerate" }).isDisabled());
+  await say(page, " ");
+  await until(async () => !(await page.getByLabel("Message").inputValue()));
+  await say(page, `https://example.test/${"long".repeat(500)}`);
+  await page.getByText("begins.").waitFor();
+  for (const shown of [page.getByText("begins."), page.getByRole("button", { name: "Stop" })]) {
+    const { x, y, width, height } = (await shown.boundingBox())!;
+    ok(x + width <= 390 && y >= 0 && y + height <= 600);
+  }
+  equal(await page.evaluate("document.documentElement.scrollWidth"), 390);
+  await click(page, "Stop");
+  await until(async () => (await lastTurnOf("phone")).status === "stopped");
+  equal((await turns.read("phone")).length, 1);
 });

@@ -72,6 +72,7 @@ export class Model {
       const send = (delta: object, finish_reason?: string) =>
         response.write(`data: ${JSON.stringify({ choices: [{ delta, finish_reason }] })}\n\n`);
       const number = ++this.requests;
+      if (messages.at(-1)!.content === "Break") return response.writeHead(401).end("{}");
       response.writeHead(200, { "Content-Type": "text/event-stream" });
       if (messages.at(-1)!.content === "Refund") {
         const call = { index: 0, id: "call", function: { name: "refund", arguments: '{"order": 7}' } };
