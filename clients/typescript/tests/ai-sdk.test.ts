@@ -1,7 +1,10 @@
 /** `run` of `runnel-client/ai-sdk`, with the real SDK and a real provider's package. */
 
 import { deepEqual, equal, match, ok } from "node:assert/strict";
+import { once } from "node:events";
 import { after, test } from "node:test";
+import { setFlagsFromString } from "node:v8";
+import { runInNewContext } from "node:vm";
 
 import { Output, type ToolSet, hasToolCall, smoothStream, tool } from "ai";
 import { MockLanguageModelV4, convertArrayToReadableStream } from "ai/test";
@@ -586,22 +589,33 @@ test("a later turn knows of an approved call beside a failing one, also with a t
   deepEqual(runs, []);
 });
 
-test("the SDK's timeout ends a turn whose tool ignores its signal", async (t) => {
+test("the SDK's timeouts end a hung tool, also after a collection of garbage", async (t) => {
+  setFlagsFromString("--expose-gc");
+  const collect = runInNewContext("gc") as () => void;
   const stage = await Stage.open(t, cluster.servers, (it) =>
-    questionIn(it) === "Go" ? [{ call: "pay" }] : ["Fine."],
+    isAfterTools(it) || questionIn(it) === "Next" ? ["Fine."] : [{ call: questionIn(it) }],
   );
-  const [timeout, { timeout: original }] = [new AbortController(), AbortSignal];
-  // The timeout passes once the tool runs, however busy the machine is.
-  t.mock.method(AbortSignal, "timeout", (ms: number) => (ms === 654_321 ? timeout.signal : original(ms)));
-  const pay = noting([], "pay", { execute: () => (timeout.abort(), NEVER) });
+  const runs: string[] = [];
+  const heeding = (_: unknown, { abortSignal }: { abortSignal: AbortSignal }) => (
+    setImmediate(collect),
+    once(abortSignal, "abort").then(() => abortSignal.reason.name)
+  );
+  const deaf = () => (runs.push("deaf"), setImmediate(collect), NEVER);
+  const tools = { heeding: noting([], "", { execute: heeding }), deaf: noting([], "", { execute: deaf }) };
   await stage.serve((turn) =>
-    run(turn, { model: stage.model, tools: { pay }, timeout: turn.history.length ? undefined : 654_321 }),
+    run(turn, { model: stage.model, tools, timeout: turn.content === "deaf" ? 1_000 : { toolMs: 500 } }),
   );
-  await stage.turns.send("c", "Go");
-  await stage.reaches("c", "failed");
-  await stage.turns.send("c", "Next");
-  await stage.reaches("c", "completed");
-  deepEqual(resultsIn(stage.prompts.at(-1)!), [CUT_SHORT]);
+  for (const [question, status] of [
+    ["heeding", "completed"],
+    ["deaf", "failed"],
+    ["Next", "completed"],
+  ] as const) {
+    await stage.turns.send("c", question);
+    await stage.reaches("c", status);
+  }
+  // On a busy machine the timeout may pass before the call.
+  const results = resultsIn(stage.prompts.at(-1)!);
+  deepEqual(results.slice(0, 1 + runs.length), ["TimeoutError", ...runs.map(() => CUT_SHORT)]);
 });
 
 test("a 429 that waiting cannot cure fails its turn, and so does the 21st in a row", async (t) => {

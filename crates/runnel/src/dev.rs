@@ -46,7 +46,8 @@ pub struct Args {
     /// is removed in the end
     #[arg(long, value_name = "DIR")]
     data: Option<PathBuf>,
-    /// The first node's port on 127.0.0.1. The others follow it. With 0, every node gets a free loopback address
+    /// The first node's port on 127.0.0.1. The others follow it, and HTTP is 80 above each. With 0,
+    /// every node gets a free loopback address
     #[arg(long, default_value_t = DEFAULT_PORT, value_parser = clap::value_parser!(u16).range(0..=65_000))]
     port: u16,
     // This gains only something to look at, which has no figure and no journal entry. It is off because it

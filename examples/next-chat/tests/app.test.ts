@@ -103,6 +103,10 @@ test("a server answers before any request, and one without a cluster serves the 
   const lone = await start(t, { RUNNEL_SERVERS: `127.0.0.1:${await forward(() => void dialled++)}` });
   match(await (await fetch(`http://127.0.0.1:${lone.port}/`)).text(), /chat/);
   await until(() => dialled);
+  const page = await browser.newPage();
+  await page.goto(`http://127.0.0.1:${lone.port}/early`, { timeout: PATIENCE_MS });
+  await page.getByText("Connecting…").waitFor({ timeout: PATIENCE_MS });
+  await page.close();
   lone.child.kill("SIGTERM");
   equal((await lone.exited)[0], 143);
 

@@ -11,7 +11,16 @@
 import { createHash } from "node:crypto";
 import { isDeepStrictEqual } from "node:util";
 
-import type { ModelMessage, TextStreamPart, Tool, ToolCallRepairFunction, ToolResultPart, ToolSet } from "ai";
+import {
+  type ModelMessage,
+  type TextStreamPart,
+  type TimeoutConfiguration,
+  type Tool,
+  type ToolCallRepairFunction,
+  type ToolResultPart,
+  type ToolSet,
+  getToolTimeoutMs,
+} from "ai";
 
 import { Fail, Postpone, type Turn } from "../turns/attempt.js";
 import { isObject } from "./content.js";
@@ -27,6 +36,7 @@ import {
   success,
 } from "./outcomes.js";
 import { CUT_SHORT, type CallPart, type ResultPart, TOOL_REQUEST, verdictOf } from "./parts.js";
+import { withTimeout } from "./timeouts.js";
 
 const CHANGED = "The call was not made, since its input has changed after approval was asked for.";
 /** An effect is for the transforms, so `toModelOutput` is not asked about it. */
@@ -42,6 +52,12 @@ type Caller = Tool & { experimental_toolCaller?: { bind?(tools: ToolSet): Tool }
  * and after an approval what the model is `told` in this turn, which the SDK does not pass through the transforms.
  */
 type Kind = "tool" | "effect" | "told";
+
+/** What ends a tool early. One that throws after `signal` has aborted has no outcome. */
+interface Bounds {
+  signal: AbortSignal;
+  timeout: TimeoutConfiguration<ToolSet> | undefined;
+}
 
 /** The calls of one run. They are numbered in the order of the stored responses, which no attempt changes. */
 export class Calls {
@@ -111,9 +127,9 @@ export class Calls {
     }
   }
 
-  /** The tools, with each call as a step. One that throws after `signal` has aborted has no outcome. */
-  stepped(tools: ToolSet, signal: AbortSignal): ToolSet {
-    return mapTools(tools, (tool, name) => this.#stepped(name, tool, signal));
+  /** The tools, with each call as a step. */
+  stepped(tools: ToolSet, bounds: Bounds): ToolSet {
+    return mapTools(tools, (tool, name) => this.#stepped(name, tool, bounds));
   }
 
   /** A repair usually asks a model, which would make another call of it in each attempt. */
@@ -128,16 +144,20 @@ export class Calls {
     };
   }
 
-  #stepped(name: string, tool: Caller, signal: AbortSignal): Tool {
+  #stepped(name: string, tool: Caller, bounds: Bounds): Tool {
     const [own, caller] = [{} as Partial<Caller>, tool.experimental_toolCaller];
     if (caller?.bind) {
       // The inner calls are in no response, so they are part of the caller's step.
-      const bind = (inner: ToolSet) => this.#stepped(name, caller.bind!(mapTools(inner, originalOf)), signal);
+      const bind = (inner: ToolSet) => this.#stepped(name, caller.bind!(mapTools(inner, originalOf)), bounds);
       own.experimental_toolCaller = delegate(caller, { bind });
     }
     if (tool.execute) {
       own.execute = (input: unknown, options) =>
-        this.#execute(name, tool, options.toolCallId, input, signal, () => tool.execute!(input, options));
+        this.#execute(name, tool, options.toolCallId, input, bounds.signal, () =>
+          withTimeout(getToolTimeoutMs(bounds.timeout, name), options.abortSignal, async (abortSignal) =>
+            lastOf(tool.execute!(input, { ...options, abortSignal })),
+          ),
+        );
       own.toModelOutput = ({ toolCallId: id, input, output }) =>
         this.#forModel(id, () => this.#made({ toolCallId: id, input, output }, tool));
     }
@@ -161,7 +181,7 @@ export class Calls {
     const outcome = await this.#settle(hasEffect ? "effect" : "tool", id, async () => {
       if (this.#hasChanged(id, name, input)) return denial(CHANGED);
       try {
-        live = { output: await lastOf(call()) };
+        live = { output: await call() };
       } catch (error) {
         // These end the attempt, and say nothing about the call.
         if (error instanceof Postpone || error instanceof Fail) throw (this.#halt = error);

@@ -14,6 +14,7 @@ import {
   type TextStreamPart,
   type ToolContent,
   type ToolSet,
+  getTotalTimeoutMs,
   isStepCount,
   streamText,
 } from "ai";
@@ -29,6 +30,7 @@ import { type Outcome, modelOutputOf } from "./outcomes.js";
 import { type CallPart, FINISH, OWN_RESPONSE } from "./parts.js";
 import { messagesOf, plainer } from "./prompt.js";
 import { Responses } from "./responses.js";
+import { abortAfter } from "./timeouts.js";
 
 export { messagesOf };
 
@@ -179,7 +181,7 @@ class Run {
     return streamText(
       delegate(options as StreamOptions<ToolSet>, {
         messages: round.messages,
-        tools: tools && calls.stepped(tools, abortSignal),
+        tools: tools && calls.stepped(tools, { signal: abortSignal, timeout: options.timeout }),
         stopWhen,
         repairToolCall: repair && calls.steppedRepair(repair.bind(options)),
         abortSignal,
@@ -203,13 +205,14 @@ class Run {
     const [calls, ending] = [this.#calls, new AbortController()];
     const signal = AbortSignal.any([this.#turn.signal, ending.signal]);
     const result = this.#start(round, signal);
+    const deadline = abortAfter(getTotalTimeoutMs(this.#options.timeout), ending);
     let [failure, patience]: [{ error: unknown } | undefined, NodeJS.Timeout | undefined] = [
       undefined,
       undefined,
     ];
     function fail(error: unknown): undefined {
       failure ??= { error };
-      patience ??= setTimeout(() => ending.abort(), SIBLING_TIMEOUT_MS);
+      patience ??= abortAfter(SIBLING_TIMEOUT_MS, ending);
     }
     try {
       let isNewResponse = true;
@@ -259,6 +262,7 @@ class Run {
       throw failure!.error;
     } finally {
       clearTimeout(patience);
+      clearTimeout(deadline);
       ending.abort();
     }
   }

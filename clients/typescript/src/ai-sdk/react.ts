@@ -90,6 +90,8 @@ export class RunnelChat<Message extends UIMessage = UIMessage> extends Chat<Mess
     // The option `storage` keeps a refused message through a reload, and it must not pass for a sent one.
     const refused = this.#transport.conversation.pending.find(({ status }) => status === "failed");
     if (refused) this.setStatus({ status: "error", error: new Error(refused.error) });
+    // The page must show that it is connecting, even if it never does.
+    this.#show();
   }
 
   /** The only writer of the messages, apart from the SDK's own change as it sends one. */

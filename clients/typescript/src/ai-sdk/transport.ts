@@ -86,9 +86,11 @@ export class Transport implements ChatTransport<UIMessage> {
       ...turns.flatMap((turn) => this.#messagesOf(turn)),
       ...pending.map(({ id, content }) => userMessageOf(id, content)),
     ];
-    for (const { id, content } of this.conversation.pending.filter(isFailed)) {
+    let at = messages.length;
+    for (const { id, content } of this.conversation.pending.filter(isFailed).reverse()) {
       const next = messages.findIndex((it) => it.id === this.#successors.get(id));
-      messages.splice(next < 0 ? messages.length : next, 0, userMessageOf(id, content));
+      if (next >= 0) at = next;
+      messages.splice(at, 0, userMessageOf(id, content));
     }
     return messages;
   }
