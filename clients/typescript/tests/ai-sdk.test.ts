@@ -722,3 +722,18 @@ test("the next model hears of a call that was begun before its part was yielded"
   await stage.reaches("c", "completed");
   match(`${stage.prompts[1]![1]!.content}`, /may have had its effect/);
 });
+
+test("a call whose result a transform has withheld does not pass for one that was not made", async (t) => {
+  const stage = await Stage.open(t, cluster.servers, (it) =>
+    questionIn(it) === "Go" ? [{ call: "pay" }] : ["Fine."],
+  );
+  const experimental_transform = () =>
+    new TransformStream({ transform: (it, next) => void (it.type === "tool-result" || next.enqueue(it)) });
+  const options = { model: stage.model, tools: { pay: noting([], "pay") }, stopWhen: hasToolCall("pay") };
+  await stage.serve((turn) => run(turn, { ...options, experimental_transform }));
+  for (const question of ["Go", "Next"]) {
+    await stage.turns.send("c", question);
+    await stage.reaches("c", "completed");
+  }
+  deepEqual(resultsIn(stage.prompts[1]!), [CUT_SHORT]);
+});

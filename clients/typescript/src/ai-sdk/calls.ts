@@ -180,6 +180,7 @@ export class Calls {
     if (this.#halt) throw this.#halt;
     const outcome = await this.#settle(hasEffect ? "effect" : "tool", id, async () => {
       if (this.#hasChanged(id, name, input)) return denial(CHANGED);
+      signal.throwIfAborted();
       try {
         live = { output: await call() };
       } catch (error) {

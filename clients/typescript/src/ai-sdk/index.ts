@@ -27,7 +27,7 @@ import { delegate } from "./delegate.js";
 import { mayBeRefusal, postponeIfLimited } from "./failures.js";
 import { ownContentOf } from "./history.js";
 import { type Outcome, modelOutputOf } from "./outcomes.js";
-import { type CallPart, FINISH, OWN_RESPONSE } from "./parts.js";
+import { CUT_SHORT, type CallPart, FINISH, OWN_RESPONSE } from "./parts.js";
 import { messagesOf, plainer } from "./prompt.js";
 import { Responses } from "./responses.js";
 import { abortAfter } from "./timeouts.js";
@@ -244,6 +244,11 @@ class Run {
       }
       if (failure) throw (failure as { error: unknown }).error;
       round.steps = await result.steps;
+      // A transform may have dropped a result, or stopped the stream. The call must not pass for one that was not made.
+      for (const id of [...this.#open.keys()].filter((it) => calls.isExecuted(it))) {
+        this.#open.delete(id);
+        yield { type: "tool_result", id, state: "output-error", result: CUT_SHORT };
+      }
       yield* this.#ownResponse(round);
       const last = await result.finalStep;
       round.messages = [...round.messages, ...last.response.messages];
