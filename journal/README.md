@@ -157,6 +157,7 @@ When you add an entry, add one line for it to the list where it belongs.
 - [145](145-waking-together.md) Idle nodes send their heartbeats at the same moments, to wake less often.
 - [147](147-background-work-at-rest.md) Background threads slow down on a node that is not writing.
 - [171](171-a-budget-for-sessions.md) The leader admits sessions and remembered outcomes against a byte budget for each shard and subject.
+- [4530](4530-one-budget-for-records.md) Records have one budget that follows the node's memory, and applying waits at its bounds.
 
 ## Cluster membership and placement
 
@@ -246,6 +247,10 @@ When you add an entry, add one line for it to the list where it belongs.
 - [1920](1920-writers.md) A writer streams an answer with one outcome, and every library merges commits. The goals for a token's CPU time were missed.
 - [3541](3541-stored-positions-as-conditions.md) Appends and skips check a position's generation as reads do, and positions bring their own.
 - [3590](3590-commits-of-stored-positions.md) A commit beyond what its hold has given names a generation, and the leader checks it.
+- [4640](4640-one-program-run-twice.md) A suite runs each program with its framework alone and through turns, with a kill and a stop at each step.
+- [4641](4641-a-replay-of-an-openai-agent-calls-nothing.md) An OpenAI agent's verdicts, context and inner runs are stored, so a replay changes no outcome.
+- [4642](4642-pydantic-ai-behind-ag-ui.md) A capability makes Pydantic AI's responses and tools steps, behind its AG-UI adapter.
+- [4643](4643-answers-wait-for-their-judges.md) A text that a guardrail may reject is held back, and a graph's changes in place are stored.
 
 ## Streams and HTTP
 
@@ -435,3 +440,11 @@ When you add an entry, add one line for it to the list where it belongs.
 - [4342](4342-where-the-time-goes-when-a-zone-is-lost.md) Where the time goes when a zone is lost, and each of the peak's targets beside its measurement.
 - [4440](4440-the-last-check.md) The last check: large messages slowed another subject, two reads begin early, and the examples and data of earlier releases still work.
 - [4490](4490-the-round-beside-its-targets.md) The open bugs, each target of the round beside its measurement, why CI had failed, and what was not done.
+- [4561](4561-what-a-pass-of-erasure-waits-for.md) A replica reaches a cutoff once its earlier handles are unbound, and a stuck name holds back only the claim.
+- [4690](4690-a-query-saw-its-client-s-later-calls.md) A query saw its client's later calls.
+- [4691](4691-one-task-s-look-freed-another-s-sends.md) One task's look at a refusal freed another's sends.
+- [4692](4692-commands-committed-a-pipe-s-buffer.md) Commands committed a pipe's buffer.
+- [4695](4695-a-batch-hid-failed-lines.md) A batch hid its failed lines, and stored behind them.
+- [4697](4697-a-streaming-body-was-no-ordinary-writer.md) A streaming body was no ordinary writer.
+- [4600](4600-a-removal-has-one-point-of-no-return.md) A removal has one point of no return.
+- [4601](4601-the-standby-is-fenced.md) The standby is fenced.

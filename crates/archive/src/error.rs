@@ -9,6 +9,9 @@ pub enum Error {
     /// The command can't work as it was given, and has changed nothing.
     #[error("{0}")]
     Refused(String),
+    /// A file is sealed with another key than the given one, or only one of the two has a key.
+    #[error("{0}")]
+    OtherKey(String),
     /// A file of the archive is not as it was written.
     #[error("the backup is damaged: {} {why}. Use another copy of the archive or another backup, or restore what is intact with --accept-data-loss", path.display())]
     Damaged {
@@ -42,6 +45,14 @@ pub enum Error {
 }
 
 impl Error {
+    /// Whether a disk has failed to read some bytes, which is also how some file systems report a flipped bit.
+    pub(crate) fn is_bad_sector(&self) -> bool {
+        let Error::Io { cause, .. } = self else { return false };
+        let first = cause.get_ref().map(|inner| inner as &(dyn std::error::Error + 'static));
+        let causes = std::iter::successors(first, |cause| cause.source());
+        causes.filter_map(|cause| cause.downcast_ref()).any(runnel_store::is_bad_sector)
+    }
+
     pub(crate) fn io(path: &Path) -> impl Fn(io::Error) -> Error {
         move |cause| Error::Io { path: path.into(), cause }
     }

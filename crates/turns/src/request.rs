@@ -49,7 +49,9 @@ enum Op {
     Delete { conversation: String },
     DeleteAll { folder: String },
     Unlist { conversation: String },
+    CheckBody { body: String },
     CompactIndexes {},
+    CompactIndex { folder: String },
     Subscribe { group: String },
     Consume(consumer::Consume),
     DeleteReporting { conversation: String, force: bool },
@@ -99,6 +101,7 @@ pub fn begin(
         | Op::Reindex { .. }
         | Op::DeleteAll { .. }
         | Op::CompactIndexes {}
+        | Op::CompactIndex { .. }
         | Op::Sweep { .. } => io.clone(),
         _ => io.ending_by(made_at + io.timeout),
     };
@@ -119,6 +122,7 @@ pub fn begin(
         Op::DeleteAll { folder } => task(removal::delete_all(topic, folder)),
         Op::Unlist { conversation } => task(async move { index::unlist(&topic, &conversation).await }),
         Op::CompactIndexes {} => task(index::compact_all(topic)),
+        Op::CompactIndex { folder } => task(async move { index::drop_absent_names(&topic, &folder).await }),
         Op::Subscribe { group } => task(feed::subscribe(topic, group)),
         Op::Consume(request) => task(consumer::consume(topic, call, control, request)),
         Op::DeleteReporting { conversation, force } => {
@@ -127,6 +131,7 @@ pub fn begin(
         Op::Export(request) => task(export::export(topic, call, control, request)),
         Op::Import(request) => task(import::import(topic, request)),
         Op::Serve(settings) => task(server::serve(topic, call, control, settings)),
+        Op::CheckBody { body } => task(ready(crate::body::check(&body))),
         Op::Metrics {} => task(ready(Ok(topic.with_metrics(|metrics| metrics.to_text(&topic.name))))),
         Op::Sweep { quiet } => task(async move { outputs::sweep(&topic, quiet).await }),
         Op::Attempt { attempt, note } => {

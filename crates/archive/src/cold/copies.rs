@@ -30,6 +30,8 @@ pub struct PackCopies {
     earlier: BTreeMap<PackId, File>,
     /// Each is locked while it is being chosen, since the halves of a split shard may ask for it together.
     chosen: Mutex<BTreeMap<PackId, Arc<Mutex<Option<File>>>>>,
+    /// Why the bucket has not given some packs. This backup lacks them, and the next tries again.
+    pub failures: Mutex<Vec<Error>>,
 }
 
 impl PackCopies {
@@ -39,6 +41,7 @@ impl PackCopies {
             folder: cluster.cold_folder().as_deref().map(open_objects).transpose()?,
             earlier: copies(earlier),
             chosen: Mutex::default(),
+            failures: Mutex::default(),
         })
     }
 
@@ -73,7 +76,10 @@ impl PackCopies {
         let lost = unreadable(&copied, extents);
         let is_whole = |bytes: &[u8], lost: &[u32]| lost.is_empty() && pack.of(bytes) == pack;
         if let Some(folder) = self.folder.as_ref().filter(|_| chosen.is_none() && !is_whole(&copied, &lost)) {
-            let original = read_pack(folder, &pack.to_string())?;
+            let original = folder.get_if_readable(&pack.to_string())?.unwrap_or_else(|error| {
+                self.failures.lock().extend(matches!(error, Error::Io { .. }).then_some(error));
+                Bytes::new()
+            });
             let lost_there = unreadable(&original, extents);
             if lost_there.len() < lost.len() || is_whole(&original, &lost_there) {
                 let (name, bytes) = (draft.file_name(pack), original.len() as u64);
@@ -150,10 +156,11 @@ fn copies<'a>(files: impl IntoIterator<Item = &'a File>) -> BTreeMap<PackId, Fil
     files.into_iter().filter_map(|file| Some((file.name.parse().ok()?, file.clone()))).collect()
 }
 
-/// A pack that is missing is empty.
+/// A pack that is missing, or has a bad sector, is empty.
 fn read_pack(objects: &Objects, name: &str) -> Result<Bytes, Error> {
     match objects.get(name) {
         Err(Error::Damaged { .. }) => Ok(Bytes::new()),
+        Err(error) if error.is_bad_sector() => Ok(Bytes::new()),
         bytes => bytes,
     }
 }
@@ -212,11 +219,17 @@ pub fn check_copies(
         }
         lost.extend(offsets.into_iter().map(|offset| (pack, offset)));
     }
+    damage.lock().lost_cold_extents.extend(&lost);
     note_lost(archive, shard, summary, &lost)
 }
 
 /// Gives a plan's cluster the packs that its channels name.
-pub fn restore_packs(archive: &Archive, selection: &Selection, plan: &Plan) -> Result<(), Error> {
+pub fn restore_packs(
+    archive: &Archive,
+    selection: &Selection,
+    plan: &Plan,
+    accepted: &Damage,
+) -> Result<(), Error> {
     let Some(address) = plan.cluster.cold_folder() else { return Ok(()) };
     try_bucket(&address).map_err(|error| {
         Error::Refused(format!("the cluster keeps its history in a bucket. Give keys to that, or name another with --bucket: {error}"))
@@ -227,7 +240,7 @@ pub fn restore_packs(archive: &Archive, selection: &Selection, plan: &Plan) -> R
         for (pack, extents) in Needs::of(archive, &summary, selection.channels(shard, &summary))?.extents {
             let Some(file) = files.get(&pack) else { continue };
             let (bytes, lost) = read_copy(archive, file, &extents)?;
-            if !lost.is_empty() && !plan.accepts_loss {
+            if lost.iter().any(|&offset| !accepted.lost_cold_extents.contains(&(pack, offset))) {
                 return Err(damaged(archive, file, &bytes));
             }
             if !bytes.is_empty() && copied.lock().insert(pack) {

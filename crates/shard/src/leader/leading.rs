@@ -13,6 +13,7 @@ use super::admission::bindings::Bindings;
 use super::admission::deferred::DeferredCalls;
 use super::admission::forecasts::Forecasts;
 use super::admission::latecomers::Latecomers;
+use super::admission::rations::Rations;
 use super::context::LeaderContext;
 use super::context::query::{JoinCall, Query};
 use super::context::reply_to::FollowId;
@@ -31,6 +32,7 @@ use super::upkeep::recount::Recounts;
 use super::upkeep::restamp::Restamps;
 use super::upkeep::stored_count::StoredCount;
 use super::upkeep::topics::Topics;
+use super::upkeep::verdicts::VerdictReview;
 use crate::state::{HoldId, SlotId};
 
 /// A query that may not be answered yet, although the log has reached it.
@@ -46,6 +48,7 @@ pub struct Parts {
     pub bindings: Bindings,
     pub binder: Binder,
     pub latecomers: Latecomers,
+    pub rations: Rations,
     pub holds: Holds,
     pub follows: Follows,
     pub invitations: Invitations,
@@ -58,6 +61,7 @@ pub struct Parts {
     pub stored_count: StoredCount,
     pub discounts: Discounts,
     pub archiving: Archiving,
+    pub verdicts: VerdictReview,
     pub deaths: DeathCount,
     pub forecasts: Forecasts,
     pub deferred: DeferredCalls,
@@ -71,6 +75,7 @@ impl Parts {
             bindings: Bindings::new(now),
             binder: Binder::default(),
             latecomers: Latecomers::default(),
+            rations: Rations::default(),
             holds: Holds::default(),
             follows: Follows::default(),
             invitations: Invitations::default(),
@@ -79,6 +84,7 @@ impl Parts {
             stored_count: StoredCount::default(),
             discounts: Discounts::default(),
             archiving: Archiving::default(),
+            verdicts: VerdictReview::default(),
             departures: Departures::default(),
             recounts: Recounts::default(),
             leaps: Leaps::default(),

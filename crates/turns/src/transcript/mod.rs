@@ -12,6 +12,7 @@ mod checkpoint;
 mod copies;
 mod cuts;
 mod original;
+mod place;
 #[cfg(test)]
 mod tests;
 mod turn;
@@ -25,6 +26,7 @@ pub use checkpoint::{ARCHIVED_IDS, CHECKPOINT_EVERY, Checkpoint, Hashes, Summary
 pub use cuts::{Cutoff, Cuts};
 use original::CopySigns;
 pub use original::Original;
+pub use place::Place;
 use runnel_proto::Position;
 use runnel_proto::wire::Message;
 pub use turn::{Begun, Moment, Origin, Reason, Resumed, Status, Turn, Usage, Wait, size_of_message};
@@ -55,6 +57,10 @@ pub struct Transcript {
     pub skips: BTreeMap<u64, u64>,
     /// The `seq` of the latest record with which a sender has asked for room.
     pub full_seq: u64,
+    /// The time of the last record.
+    time: u64,
+    /// The `seq` of the latest `deleted` record, and how far the conversation had been committed before it.
+    deletion: Option<(u64, Option<u64>)>,
     /// Whether it was read without the right to see a step's result.
     pub lacks_results: bool,
     /// The records up to this one have not been read.
@@ -191,6 +197,27 @@ impl Transcript {
         bytes.saturating_mul(1 + turn::VALUE_BYTES as u64 / 2).saturating_add(overhead)
     }
 
+    /// Whether the last record is a deletion's. Anybody can store one, so it counts only if the channel is closed too.
+    pub fn ends_with_deletion(&self) -> bool {
+        self.deletion.is_some_and(|(seq, _)| seq == self.position.seq)
+    }
+
+    /// What the last record says, if that is a deletion's.
+    pub fn committed_before_deletion(&self) -> Option<u64> {
+        self.deletion.filter(|_| self.ends_with_deletion())?.1
+    }
+
+    /// Ends every unfinished turn at the last record's time, as a deletion does.
+    pub fn stop_all(&mut self) {
+        for seq in self.unfinished.clone() {
+            let turn = self.turn_mut(seq);
+            let status = turn.halt.unwrap_or(Status::Stopped);
+            turn.error = (status == Status::Failed).then(Reason::skipped);
+            self.finish(seq, status, self.time);
+            self.drop_if_half_imported(seq);
+        }
+    }
+
     /// Frees the turns before the oldest unfinished one, and counts them.
     pub fn forget_finished(&mut self) -> usize {
         let kept = self.turns.split_off(self.unfinished.first().unwrap_or(&u64::MAX));
@@ -201,7 +228,7 @@ impl Transcript {
     pub fn apply(&mut self, message: &Message) -> Vec<u64> {
         let mut changed = Vec::new();
         if let Some(position) = message.position.filter(|&position| position > self.position) {
-            self.position = position;
+            (self.position, self.time) = (position, message.time);
             let body = String::from_utf8_lossy(&message.body);
             self.restoring.take_if(|checkpoint| checkpoint.seq < position.seq);
             match self.restoring {
@@ -298,6 +325,11 @@ impl Transcript {
                 turn.note_step(record.get("name")?, true);
                 turn.take_usage(record);
             }
+            "usage" if record.get("epoch") == Some(self.summary.epoch) => {
+                let turn = Some(self.turn_mut(current?)).filter(|turn| turn.status == Status::Running)?;
+                turn.take_usage(record);
+                turn.is_abandoned = true;
+            }
             "reply" => changed.push(self.reply(current?, record, time)?),
             "replied" if self.output == Some(IMPORT_EPOCH) => {
                 let value: Json = record.get("value")?;
@@ -307,6 +339,8 @@ impl Transcript {
             }
             "duplicate" => self.drop_duplicate(current?, record.get("previous"))?,
             "shared" => self.turn_mut(current?).note_company(record.get("failures")?, true),
+            "deleted" => self.deletion = Some((self.position.seq, record.get("committed"))),
+            "copied" => self.summary.place = record.get("place").or(self.summary.place),
             "full" => self.full_seq = self.position.seq,
             "title" => self.summary.title_seq = self.position.seq,
             "ids" if record.get("life") == Some(self.position.life) => {
@@ -323,8 +357,11 @@ impl Transcript {
         if record.is_true("checked") {
             self.summary.last_checked = self.position.seq;
         }
+        // An earlier release's checkpoint keeps the id of a half-imported turn, which readers from the start have dropped.
+        let is_new =
+            |id: &str| !self.knows(id) || record.is_true("again") && !self.unfinished_ids.contains_key(id);
         let turn = Turn::of(message, record, self.summary.last_id.clone())
-            .filter(|turn| !self.knows(&turn.id) && !self.repeats_original(turn))?;
+            .filter(|turn| is_new(&turn.id) && !self.repeats_original(turn))?;
         if turn.interrupts && !self.is_in_doubt(&turn) {
             self.interrupt(turn.seq, message.time, changed);
         }
@@ -411,6 +448,10 @@ impl Transcript {
         self.output = Some(self.summary.epoch);
         let is_of_import = self.summary.epoch == IMPORT_EPOCH;
         let turn = self.record_answer(seq, record);
+        if turn.status == Status::Running && turn.cut_off.as_ref().is_none_or(|it| !it.outdoes(&turn.answer))
+        {
+            turn.cut_off = Some(turn.answer.clone());
+        }
         (turn.status, turn.resumed, turn.until) = (Status::Running, None, None);
         // Otherwise a sender could have a turn answered that then vanishes, and is never billed.
         turn.is_importing &= is_of_import;
@@ -423,7 +464,7 @@ impl Transcript {
         if let Some(parent) = record.get("parent") {
             turn.parent = parent;
         }
-        (turn.attempt, turn.interrupts) = (turn.attempt + 1, false);
+        (turn.attempt, turn.interrupts, turn.is_abandoned) = (turn.attempt + 1, false, false);
         if let Some(failures) = record.get("failures") {
             turn.note_company(failures, record.is_true("shared"));
         }
@@ -442,6 +483,7 @@ impl Transcript {
         let turn = self.record_answer(seq, record);
         (turn.status, turn.resumed, turn.error) = (status, record.get("resumed"), record.get("error"));
         (turn.until, turn.wait) = (record.get("until"), record.get("wait"));
+        turn.cut_off = None;
         turn.is_time_of_day = record.is_true("time_of_day");
         (turn.since, turn.paused_at) = (record.get("since").unwrap_or(Since::at(time)), time);
         match turn.halt {
@@ -508,7 +550,7 @@ impl Transcript {
     fn finish(&mut self, seq: u64, status: Status, time: u64) {
         let turn = self.turn_mut(seq);
         (turn.status, turn.ended_at) = (status, Some(time));
-        (turn.halt, turn.until, turn.wait) = Default::default();
+        (turn.halt, turn.until, turn.wait, turn.cut_off) = Default::default();
         let bytes = turn.keep_only_results() + turn.keep_begun_if_cut_short() + turn.answer.bytes();
         let turn = &self.turns[&seq];
         self.summary.size = self.summary.size.saturating_add(bytes as u64);

@@ -628,7 +628,7 @@ class Form(_message.Message):
     def __init__(self, content_type: _Optional[str] = ..., closed: bool = ..., ttl: _Optional[int] = ..., expires_at: _Optional[int] = ..., abandon_after: _Optional[int] = ..., abandoned: bool = ...) -> None: ...
 
 class Append(_message.Message):
-    __slots__ = ("mode", "messages", "form", "order", "producer", "expected_last", "expected_unread", "part", "has_more_parts", "expected_generation", "effects", "expected_life")
+    __slots__ = ("mode", "messages", "form", "order", "producer", "expected_last", "expected_unread", "part", "has_more_parts", "expected_generation", "effects", "expected_life", "removes", "not_after")
     class Mode(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
         __slots__ = ()
         ANY: _ClassVar[Append.Mode]
@@ -649,6 +649,8 @@ class Append(_message.Message):
     EXPECTED_GENERATION_FIELD_NUMBER: _ClassVar[int]
     EFFECTS_FIELD_NUMBER: _ClassVar[int]
     EXPECTED_LIFE_FIELD_NUMBER: _ClassVar[int]
+    REMOVES_FIELD_NUMBER: _ClassVar[int]
+    NOT_AFTER_FIELD_NUMBER: _ClassVar[int]
     mode: Append.Mode
     messages: _containers.RepeatedCompositeFieldContainer[Send]
     form: Form
@@ -661,7 +663,9 @@ class Append(_message.Message):
     expected_generation: int
     effects: Effects
     expected_life: int
-    def __init__(self, mode: _Optional[_Union[Append.Mode, str]] = ..., messages: _Optional[_Iterable[_Union[Send, _Mapping]]] = ..., form: _Optional[_Union[Form, _Mapping]] = ..., order: _Optional[bytes] = ..., producer: _Optional[_Union[Producer, _Mapping]] = ..., expected_last: _Optional[_Union[Position, _Mapping]] = ..., expected_unread: _Optional[_Union[Position, _Mapping]] = ..., part: _Optional[int] = ..., has_more_parts: bool = ..., expected_generation: _Optional[int] = ..., effects: _Optional[_Union[Effects, _Mapping]] = ..., expected_life: _Optional[int] = ...) -> None: ...
+    removes: bytes
+    not_after: int
+    def __init__(self, mode: _Optional[_Union[Append.Mode, str]] = ..., messages: _Optional[_Iterable[_Union[Send, _Mapping]]] = ..., form: _Optional[_Union[Form, _Mapping]] = ..., order: _Optional[bytes] = ..., producer: _Optional[_Union[Producer, _Mapping]] = ..., expected_last: _Optional[_Union[Position, _Mapping]] = ..., expected_unread: _Optional[_Union[Position, _Mapping]] = ..., part: _Optional[int] = ..., has_more_parts: bool = ..., expected_generation: _Optional[int] = ..., effects: _Optional[_Union[Effects, _Mapping]] = ..., expected_life: _Optional[int] = ..., removes: _Optional[bytes] = ..., not_after: _Optional[int] = ...) -> None: ...
 
 class Effects(_message.Message):
     __slots__ = ("wake", "suspend_for", "commit", "skip", "trim_through")
@@ -1262,13 +1266,15 @@ class ReplicaStatus(_message.Message):
     def __init__(self, shard: _Optional[int] = ..., role: _Optional[_Union[ReplicaStatus.Role, str]] = ..., term: _Optional[int] = ..., leader: _Optional[int] = ..., last_index: _Optional[int] = ..., applied_index: _Optional[int] = ..., voters: _Optional[_Iterable[int]] = ..., last_term: _Optional[int] = ..., unread_topics: _Optional[_Iterable[_Union[TopicCensus, _Mapping]]] = ..., lags: _Optional[_Iterable[_Union[Lag, _Mapping]]] = ..., coming: _Optional[_Iterable[int]] = ..., going: _Optional[_Iterable[int]] = ..., service: _Optional[_Union[ReplicaStatus.Service, str]] = ..., lacks_room: bool = ..., repair: _Optional[_Union[ReplicaStatus.Repair, str]] = ..., end_hash: _Optional[int] = ..., durable_index: _Optional[int] = ...) -> None: ...
 
 class Error(_message.Message):
-    __slots__ = ("code", "message", "replaced_by", "retry_after")
+    __slots__ = ("code", "message", "replaced_by", "retry_after", "caused_by")
     CODE_FIELD_NUMBER: _ClassVar[int]
     MESSAGE_FIELD_NUMBER: _ClassVar[int]
     REPLACED_BY_FIELD_NUMBER: _ClassVar[int]
     RETRY_AFTER_FIELD_NUMBER: _ClassVar[int]
+    CAUSED_BY_FIELD_NUMBER: _ClassVar[int]
     code: Code
     message: str
     replaced_by: int
     retry_after: int
-    def __init__(self, code: _Optional[_Union[Code, str]] = ..., message: _Optional[str] = ..., replaced_by: _Optional[int] = ..., retry_after: _Optional[int] = ...) -> None: ...
+    caused_by: Code
+    def __init__(self, code: _Optional[_Union[Code, str]] = ..., message: _Optional[str] = ..., replaced_by: _Optional[int] = ..., retry_after: _Optional[int] = ..., caused_by: _Optional[_Union[Code, str]] = ...) -> None: ...

@@ -10,6 +10,7 @@ use runnel_model::storage::{INDEX_ENTRY_BYTES, unread_key_bytes};
 use runnel_proto::wire::{Call, Payer, Topic, call};
 use runnel_proto::{Code, Error, limits, wire};
 
+use super::deletes::is_for_removal;
 use crate::context::{Bulk, Clients, Spend, Stock, Terms};
 use crate::leader::context::LeaderContext;
 
@@ -99,6 +100,38 @@ pub fn pace_append(
     result.inspect_err(|error| warn(from, &payer, error, cx))
 }
 
+/// Call for an append that is about to be logged, and will store no message. A quota of rates leaves room for many of those, since a
+/// repeat, a heartbeat or a close must pass at the quota, but not for so many that they could fill the shard's log.
+pub fn pace_empty_append(
+    from: ConnectionId,
+    call: &Call,
+    append: &wire::Append,
+    cx: &mut LeaderContext,
+) -> Result<(), Error> {
+    let Some((payer, _)) = payer(&cx.local.clients, from, call).filter(|(it, _)| !it.skips_rates) else {
+        return Ok(());
+    };
+    let (of_token, of_topic) =
+        (payer.quota.unwrap_or_default(), cx.topic_named(&call.topic).map(Topic::quota).unwrap_or_default());
+    let rate = |of: fn(wire::Quota) -> u64| if of(of_token) == 0 { of(of_topic) } else { of(of_token) };
+    let quota = wire::Quota {
+        messages_per_second: rate(|it| it.messages_per_second),
+        bytes_per_second: rate(|it| it.bytes_per_second),
+        ..wire::Quota::default()
+    };
+    if quota == wire::Quota::default() {
+        return Ok(());
+    }
+    let bytes = UPLOAD_BYTES + (call.channel.len() + append.encoded_len()) as u64;
+    let result = cx.quotas.subjects.ledger.lock().empty_appends.admit_empty(
+        SubjectId(payer.subject),
+        bytes,
+        quota,
+        cx.now,
+    );
+    result.inspect_err(|error| warn(from, &payer, error, cx))
+}
+
 /// Counts a call that is about to be logged against its subject's quotas and share of the disks. Beyond that share,
 /// messages are refused here. Whether any other call would make a record is known only when it is applied.
 #[inline]
@@ -114,12 +147,13 @@ pub fn take_share(
     let Some(topic) = cx.topic_named(&call.topic) else { return Ok(Leave::default()) };
     let Some((stock, spend)) = spend_of(call, action, topic, cx) else { return Ok(Leave::default()) };
     let Some((payer, leave)) = payer(&cx.local.clients, from, call) else { return Ok(Leave::default()) };
+    let is_removal = is_for_removal(from, call, cx);
     let terms = Terms {
         subject: SubjectId(payer.subject),
         topic: TopicId(topic.id),
-        of_token: with_trim_headroom(payer.quota.unwrap_or_default(), call, topic),
-        of_topic: with_trim_headroom(topic.quota(), call, topic),
-        share: cx.voters.subject_share,
+        of_token: with_trim_headroom(payer.quota.unwrap_or_default(), call, topic, is_removal),
+        of_topic: with_trim_headroom(topic.quota(), call, topic, is_removal),
+        share: cx.voters.subject_share.saturating_add(if is_removal { MAX_TRIM_HEADROOM } else { 0 }),
     };
     let spend = if payer.skips_rates { Spend { messages: 0, bytes: 0, ..spend } } else { spend };
     let Err(error) = cx.quotas.subjects.admit(&terms, stock, spend, cx.now) else { return Ok(leave) };
@@ -139,14 +173,14 @@ pub fn take_share(
 }
 
 /// Turns free room only by appending a record, so a subject that has reached its quota needs some more for that.
+/// What a removal must write first gets as much again, so that trims cannot use up a deletion's room.
 #[inline]
-fn with_trim_headroom(quota: wire::Quota, call: &Call, topic: &Topic) -> wire::Quota {
+fn with_trim_headroom(quota: wire::Quota, call: &Call, topic: &Topic, is_removal: bool) -> wire::Quota {
     let Some(call::Kind::Append(append)) = &call.kind else { return quota };
-    if !topic.holds_turns || append.effects.is_none_or(|effects| effects.trim_through.is_none()) {
-        return quota;
-    }
-    let stored_bytes = quota.stored_bytes.saturating_add(quota.stored_bytes.min(MAX_TRIM_HEADROOM));
-    wire::Quota { stored_bytes, ..quota }
+    let is_trim = topic.holds_turns && append.effects.is_some_and(|effects| effects.trim_through.is_some());
+    let headroom =
+        quota.stored_bytes.min(MAX_TRIM_HEADROOM) * if is_removal { 2 } else { u64::from(is_trim) };
+    wire::Quota { stored_bytes: quota.stored_bytes.saturating_add(headroom), ..quota }
 }
 
 #[cold]

@@ -1,0 +1,146 @@
+"""Stores what a step has changed in the application's context, and changes that again in a replay.
+
+A stored step does not run, so without this a later tool would act on a context that the framework alone would
+never have given it (journal 4641).
+"""
+
+from __future__ import annotations
+
+import json
+import uuid
+from collections.abc import Callable, Iterable, Iterator
+from dataclasses import dataclass
+from typing import Any
+
+from ..turns import Turn
+from . import _values
+from ._records import digest
+
+Json = dict[str, Any]
+
+# With an object's `id`, this tells whether a replay has the very object that the step has changed.
+_PROCESS = uuid.uuid4().hex
+_ABSENT = object()
+_ATOMS = {type(None), bool, int, float, str}
+# What lies deeper is one value.
+_MAX_DEPTH = 32
+# A step may have about 1 MiB, most of which is for the tool's result.
+_MAX_BYTES = 224 << 10
+
+
+class Changes:
+    def __init__(self, turn: Turn, context: Any) -> None:
+        self._turn, self._context = turn, context
+        # For each path, the `order` of the latest step whose change the context has.
+        self._applied: dict[str, int] = {}
+
+    def watch(self) -> Callable[[], Json]:
+        """Call it when a step begins, and its result when that ends. That gives fields for the step's result.
+
+        They have `lost` if a change can't be stored.
+        """
+        before = _snapshot(self._context, ())
+
+        def end() -> Json:
+            # Steps that run side by side are stored in the order of their ends.
+            order = len(self._turn.steps) + len(self._turn._storing)
+            changes = [*_differences(before, _snapshot(self._context, ()), None, [])]
+            if len(json.dumps(changes)) > _MAX_BYTES:
+                changes = [_as_lost(changes[0], "the step's changes are too large to be stored")]
+            self._applied |= {json.dumps(it["path"]): order for it in changes}
+            lost = {"lost": True} if any("lost" in it for it in changes) else {}
+            return {"changes": changes, "order": order} | lost if changes else {}
+
+        return end
+
+    def restore(self, results: Iterable[Json]) -> None:
+        """Takes stored results of steps. It does not matter how often it is given one."""
+        for result in sorted(results, key=lambda it: it.get("order", 0)):
+            for change in result.get("changes", []):
+                if self._applied.get(path := json.dumps(change["path"]), -1) < result["order"]:
+                    self._apply(change, is_first=path not in self._applied, order=result["order"])
+
+    def _apply(self, change: Json, is_first: bool, order: int) -> None:
+        path = [*map(_values.decode, change["path"])]
+        owner, current = None, self._context
+        for key in path:
+            if (members := _members_of(current)) is None:
+                raise _values.Unstorable(f"the run's context has no place for a stored change of {path}")
+            owner, current = current, members.get(key, _ABSENT)
+        is_same_object = change["object"] == _identity(owner, current)
+        if is_first and is_same_object and change["before"] != _digest(current):
+            # It is shared between attempts, so it has the change, and perhaps those of other turns.
+            return
+        if "lost" in change:
+            place = ".".join(map(str, path)) or "it"
+            raise _values.Unstorable(f"the run lacks its context: {place} has changed, and {change['lost']}")
+        self._applied[json.dumps(change["path"])] = order
+        value = _values.decode(change["value"]) if "value" in change else _ABSENT
+        if type(current) is type(value) is list:
+            current[:] = value
+        elif type(current) is type(value) is set:
+            current.intersection_update(value)
+            current.update(value)
+        elif value is not _ABSENT:
+            (owner.__setitem__ if isinstance(owner, dict) else _setter_of(owner))(path[-1], value)
+        elif current is not _ABSENT:
+            owner.pop(path[-1]) if isinstance(owner, dict) else object.__delattr__(owner, path[-1])
+
+
+@dataclass(slots=True)
+class _Snapshot:
+    value: Any
+    # A dict's or an object's members, of which an atom is its own snapshot. Any other value has a digest.
+    members: dict[Any, Any] | None
+    digest: str | None
+
+
+def _snapshot(value: Any, around: tuple[int, ...]) -> _Snapshot:
+    members = None if id(value) in around or len(around) > _MAX_DEPTH else _members_of(value)
+    is_data = not around or isinstance(value, dict) or _values.is_record(value)
+    if members is None or not (is_data or _values.fingerprint(value)[0] == "object"):
+        return _Snapshot(value, None, _digest(value))
+    around = (*around, id(value))
+    # Another thread may be changing it.
+    items = list(members.items())
+    return _Snapshot(
+        value, {key: it if type(it) in _ATOMS else _snapshot(it, around) for key, it in items}, None
+    )
+
+
+def _differences(before: _Snapshot, after: _Snapshot, owner: Any, path: list[Any]) -> Iterator[Json]:
+    if before.value is after.value and before.members is not None and after.members is not None:
+        for key in before.members | after.members:
+            pair = before.members.get(key, _ABSENT), after.members.get(key, _ABSENT)
+            if pair[0] is not pair[1]:
+                old, new = (it if type(it) is _Snapshot else _Snapshot(it, None, _digest(it)) for it in pair)
+                yield from _differences(old, new, after.value, [*path, key])
+    elif before.digest != after.digest or after.digest is None:
+        change: Json = {"path": [], "object": _identity(owner, after.value)}
+        change["before"] = before.digest or _digest(before.value)
+        try:
+            change["path"] = [*map(_values.encode, path)]
+            yield change if after.value is _ABSENT else change | {"value": _values.encode(after.value)}
+        except _values.Unstorable as error:
+            yield _as_lost(change, str(error))
+
+
+def _as_lost(change: Json, why: str) -> Json:
+    return {name: it for name, it in change.items() if name != "value"} | {"lost": why}
+
+
+def _members_of(value: Any) -> dict[Any, Any] | None:
+    return value if isinstance(value, dict) else _values.attributes_of(value)
+
+
+def _setter_of(owner: Any) -> Callable[[str, Any], None]:
+    """The attribute has passed the class's own checks when the step set it."""
+    return lambda name, value: object.__setattr__(owner, name, value)
+
+
+def _identity(owner: Any, value: Any) -> str:
+    return f"{_PROCESS}-{id(value if type(value) in (list, set) else owner)}"
+
+
+def _digest(value: Any) -> str:
+    return "absent" if value is _ABSENT else digest(json.dumps(_values.fingerprint(value)))
