@@ -960,3 +960,13 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [4516](4516-pods-with-ipv6-addresses-never-started.md) Pods with IPv6 addresses never started.
 - [4572](4572-one-pack-or-full-disks-stopped-every-backup.md) One failing pack of cold history, or nearly full disks, stopped every backup.
 - [4661](4661-a-retried-node-failed-at-its-step.md) A retried node that repeated a step failed its turn.
+- [4730](4730-a-copied-tool-lost-its-approval.md) A copied tool of the AI SDK lost its approval.
+- [4732](4732-a-stored-result-overruled-the-application.md) A stored result overruled transforms and `prepareStep`.
+- [4733](4733-the-ai-sdk-forgot-calls.md) The AI SDK's adapter forgot calls that had run.
+- [4734](4734-a-cut-answer-finished-with-stop.md) A cut answer finished with "stop".
+- [4735](4735-a-hung-tool-outlasted-its-timeout.md) A hung tool outlasted the SDK's timeout.
+- [4736](4736-a-429-postponed-for-ever.md) A 429 postponed the AI SDK's turn for ever.
+- [4737](4737-history-lacked-reasoning.md) The AI SDK's history lacked reasoning.
+- [4738](4738-a-chat-dropped-an-unsent-message.md) `useRunnelChat` dropped an unsent message.
+- [4739](4739-an-unsent-approval-could-not-be-taken-back.md) An unsent approval could not be taken back.
+- [4740](4740-the-next-js-chat-hid-refunds-and-failures.md) The Next.js chat hid refunds and failures.

@@ -11,6 +11,7 @@ import { TOOL_REQUEST } from "./parts.js";
 import { Transport, type TransportOptions } from "./transport.js";
 
 export type { AnswerMetadata } from "./messages.js";
+export type { TransportOptions } from "./transport.js";
 export { CUT_SHORT } from "./parts.js";
 
 export interface RunnelChatOptions<Message extends UIMessage = UIMessage>
