@@ -97,8 +97,8 @@ async def test_idle_holds_wait_to_be_invited_and_calls_do_not_wait_for_them(stag
     await detached
     for others, left, token in [(1, 1, 3), (16, 0, 4)]:
         stage.b.push(invite=pb.Invite(shard=SHARD, others=others, wants_report=True))
-        assert (await stage.b.expect("deferred")).deferred.holds == left
         assert await reattached() == token
+        assert (await stage.b.expect("deferred")).deferred.holds == left
     await stage.b.settle(client)
 
 

@@ -95,9 +95,9 @@ test("idle holds wait to be invited, and calls do not wait for them", async () =
   invite([3n, 3n, TOKEN, 77n], 0);
   equal(await reattached(), 3n);
   invite([], 1);
-  deepEqual([(await s.two.expect("deferred")).holds, await reattached()], [1, 2n]);
+  deepEqual([await reattached(), (await s.two.expect("deferred")).holds], [2n, 1]);
   invite([], 16);
-  deepEqual([(await s.two.expect("deferred")).holds, await reattached()], [0, 4n]);
+  deepEqual([await reattached(), (await s.two.expect("deferred")).holds], [4n, 0]);
 });
 
 test("idle holds take turns across changes of leader", async () => {
