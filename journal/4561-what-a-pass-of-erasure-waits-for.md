@@ -21,4 +21,7 @@ None of these was built. **The choice** changes no stored byte, and nothing that
 **A wrong guess** was that a pass may simply ignore handles that were bound after its cutoff. It counts deaths as of its own start, so the next pass saw no new death, and left the name in the tables that the first had written.
 A sweep that leaves any dead name now leaves one death uncounted.
 
+Another was that a new leader can propose those unbindings at once, or leave them in an open batch. Queries wait for an open batch, so beside a slow disk a failover then missed its 6.1 s in the simulator.
+They now wait outside any batch for whatever is logged first.
+
 **What is left.** A channel with a verdict may expire while its shard has no leader. A copy from the next leader's first second then brings that name to a node that claims the cutoff. That node's next pass removes it.

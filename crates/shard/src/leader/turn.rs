@@ -65,7 +65,7 @@ impl Leading<'_> {
         if !self.cx.term.is_announced() {
             self.cx.term.announce();
             self.parts.leaps.review(&mut self.cx);
-            self.parts.binder.unbind_inherited(&mut self.cx);
+            super::admission::binder::Binder::unbind_inherited(&mut self.cx);
             self.parts.restamps.note_unsplit_topics(&mut self.cx);
             self.parts.bindings.note_announcement(self.cx.now);
             self.cx.local.clients.broadcast(&event::Kind::Route(self.cx.route()));

@@ -6,6 +6,7 @@
 //! A handle is used only behind its `Bind` and ahead of its part's next `Unbind`, and all of those reach the log in their order or not
 //! at all. So nothing here waits for an entry to be applied, and a new leader needs to know nothing of the old one's handles.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use runnel_model::channel::Key;
@@ -141,16 +142,19 @@ impl Binder {
         if self.bound_parts == 0 { Due::Never } else { Due::AnyTickFrom(self.unbinds_at) }
     }
 
-    /// Unbinds what earlier leaders have bound. Call it once all of their entries have been applied.
-    pub fn unbind_inherited(&mut self, cx: &mut LeaderContext) {
-        cx.state.bindings().for_each(|(handle, _)| self.bound_parts |= 1 << handle.part());
-        self.unbind_all(cx);
+    /// Unbinds what earlier leaders have bound. Call it once all of their entries have been applied. An entry for this alone would
+    /// cost a failover two more syncs.
+    pub fn unbind_inherited(cx: &mut LeaderContext) {
+        let parts = BTreeSet::from_iter(cx.state.bindings().map(|(handle, _)| handle.part()));
+        parts.into_iter().for_each(|part| cx.proposals.push_rider(Command::Unbind(part)));
     }
 
     /// Unbinds every handle that was bound before an erasure's cutoff, and with them all others.
     pub fn pass_cutoff(&mut self, cutoff: LogTime, cx: &mut LeaderContext) {
         if self.passed_cutoff != cutoff && cx.state.has_handle_from_before(cutoff) {
             self.unbind_all(cx);
+            // The unbinding of inherited handles may be waiting for an entry.
+            cx.proposals.hurry(cx.now);
             self.passed_cutoff = cutoff;
         }
     }

@@ -72,6 +72,8 @@ pub struct Proposals {
     open: VecDeque<Batch>,
     /// The last batch's buffer, which has grown already and is in the processor's cache.
     spare: Vec<u8>,
+    /// Commands with which the next batch begins.
+    riders: Vec<u8>,
     bytes: u64,
     /// The last entry that was proposed.
     last_index: u64,
@@ -92,6 +94,7 @@ impl Proposals {
         Proposals {
             open: VecDeque::new(),
             spare: Vec::new(),
+            riders: Vec::new(),
             bytes: 0,
             last_index,
             waiting: VecDeque::new(),
@@ -110,6 +113,8 @@ impl Proposals {
         let mut data = std::mem::take(&mut self.spare);
         data.reserve(USUAL_BYTES);
         data.resize(TIME_BYTES, 0);
+        self.bytes += self.riders.len() as u64;
+        data.append(&mut self.riders);
         self.open.push_back(Batch {
             data,
             commands: 0,
@@ -141,7 +146,15 @@ impl Proposals {
         self.push_together([command], due);
     }
 
-    /// The same for a row.
+    /// Adds a command to the next entry, without causing one or making any query wait.
+    pub fn push_rider(&mut self, command: Command) {
+        match self.open.back() {
+            Some(batch) => self.push(command, batch.due),
+            None => command.encode(&mut self.riders),
+        }
+    }
+
+    /// The same as [`Proposals::push`], for a row.
     #[inline(always)]
     pub fn push_row(&mut self, row: RowFields, due: Instant) {
         let data = &mut self.open(due).data;
