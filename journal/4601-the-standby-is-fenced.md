@@ -19,3 +19,5 @@ No condition of an append spans two channels. So an import creates an empty conv
 **What failed.** At first a deletion's place counted as earlier than itself. So the import wrote its tombstone, took itself for late, and left the empty conversation, to which the late packets then added 7 of 10 conversations. The reproduction showed that.
 
 **Costs.** A conversation's first copy takes three more round trips to the standby, and each later batch stores one more small record. Each deletion leaves a small channel. An import that is frozen for longer than `idle` can still bring a copy back, and one that dies just after a creation can leave an empty conversation until then.
+
+**The model.** `test_turns_standby_model.py` judges every event and every state of the standby as it comes. All three of its seeds fail on `38686322`. With the tombstone unread, one of them failed, and without the trial of the feed all three did. It has no full disk, which a test of its own covers.

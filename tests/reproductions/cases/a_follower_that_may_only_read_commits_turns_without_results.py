@@ -27,7 +27,11 @@ OPS = first.access["RUNNEL_TOKEN"]
 
 def token(*grants):
     key = load_pem_private_key(open(f"{first.root}/signing-key.pem", "rb").read(), None)
-    claims = {"sub": "follower", "exp": int(time.time()) + 3600, "runnel": [dict(action=a, topic=t, prefix="") for a, t in grants]}
+    claims = {
+        "sub": "follower",
+        "exp": int(time.time()) + 3600,
+        "runnel": [{"action": a, "topic": t, "prefix": ""} for a, t in grants],
+    }
     return jwt.encode(claims, key, "EdDSA", {"kid": jwt.get_unverified_header(OPS)["kid"]})
 
 
@@ -49,18 +53,36 @@ async def main():
     await asyncio.sleep(1)
     action = "consume" if os.environ.get("CONTROL") else "read"
     access = {"RUNNEL_TOKEN": token((action, "turns"), (action, "turns.output"), ("consume", "turns.feed"))}
-    importing = ["env", "-u", "RUNNEL_TOKEN", "-u", "RUNNEL_TLS_CA", BIN, "turns", "import", "--servers", standby.servers]
+    importing = [
+        "env",
+        "-u",
+        "RUNNEL_TOKEN",
+        "-u",
+        "RUNNEL_TLS_CA",
+        BIN,
+        "turns",
+        "import",
+        "--servers",
+        standby.servers,
+    ]
     command = [BIN, "turns", "export", "--servers", first.servers, "--follow", "standby", "--", *importing]
-    follower = subprocess.Popen(command, env=os.environ | first.access | access, stdout=open("said", "w"), stderr=subprocess.STDOUT)
+    follower = subprocess.Popen(
+        command, env=os.environ | first.access | access, stdout=open("said", "w"), stderr=subprocess.STDOUT
+    )
 
     def is_committed():
-        return not first.cli("channel", "list", "--topic", "turns.feed", "--unread", "standby", "--json", check=True).stdout
+        return not first.cli(
+            "channel", "list", "--topic", "turns.feed", "--unread", "standby", "--json", check=True
+        ).stdout
 
     await until(lambda: follower.poll() is not None or is_committed(), 20)
     if not is_committed():
         judge(action == "read", f"The follower has not committed: {open('said').read()}")
     here, there = results(first), results(standby)
-    judge(here == there, f"The first cluster has {here}, and the standby {there}. The follower has committed, and said {open('said').read()!r}.")
+    judge(
+        here == there,
+        f"The first cluster has {here}, and the standby {there}. The follower has committed, and said {open('said').read()!r}.",
+    )
 
 
 asyncio.run(main())

@@ -51,9 +51,21 @@ class Handler(http.server.BaseHTTPRequestHandler):
 
 async def main():
     os.environ["RUNNEL_SERVERS"] = Cluster(3, shards=1).servers
-    threading.Thread(target=http.server.ThreadingHTTPServer(("127.0.0.1", 22501), Handler).serve_forever, daemon=True).start()
+    threading.Thread(
+        target=http.server.ThreadingHTTPServer(("127.0.0.1", 22501), Handler).serve_forever, daemon=True
+    ).start()
     turns = await Turns.open(await runnel.Client())
-    serving = [BIN, "turns", "serve", "--handler", "http://127.0.0.1:22501", "--authorize", "everybody", "--listen", "127.0.0.1:22502"]
+    serving = [
+        BIN,
+        "turns",
+        "serve",
+        "--handler",
+        "http://127.0.0.1:22501",
+        "--authorize",
+        "everybody",
+        "--listen",
+        "127.0.0.1:22502",
+    ]
     subprocess.Popen(serving, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
     await turns.send("ada/1", "Fetch that page")
     await turns.send("ada/1", "Are you there?")
@@ -62,7 +74,10 @@ async def main():
         return (await statuses(turns, "ada/1"))[0] in ("completed", "failed")
 
     is_well = await until(has_ended, 60)
-    judge(is_well, f"The first turn's step has run {runs.count(runs[0])} times, with the refusals {answers}. The turns are {await statuses(turns, 'ada/1')}.")
+    judge(
+        is_well,
+        f"The first turn's step has run {runs.count(runs[0])} times, with the refusals {answers}. The turns are {await statuses(turns, 'ada/1')}.",
+    )
 
 
 asyncio.run(main())

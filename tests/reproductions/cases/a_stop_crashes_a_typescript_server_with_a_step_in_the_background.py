@@ -17,7 +17,12 @@ import runnel
 from runnel.turns import Turns
 
 # The word typescript has `run` build that client.
-DIST = pathlib.Path(os.environ.get("TS_CLIENT") or pathlib.Path(runnel.__file__).resolve().parents[3] / "typescript") / "dist"
+DIST = (
+    pathlib.Path(
+        os.environ.get("TS_CLIENT") or pathlib.Path(runnel.__file__).resolve().parents[3] / "typescript"
+    )
+    / "dist"
+)
 WORKER = """
 const [{ connect }, { Turns }] = await Promise.all(["index.js", "turns/index.js"].map((it) => import(`${process.argv[1]}/${it}`)));
 const { setTimeout: sleep } = await import("node:timers/promises");
@@ -44,7 +49,10 @@ async def main():
         await turns.stop("ada/1")
     is_answered = await comes_to(turns, "bob/1", ["completed"], 15)
     said = [line.strip() for line in open("said") if "Refused" in line and "new Refused" not in line][:1]
-    judge(server.poll() is None and is_answered, f"The server's exit status is {server.poll()} {said}. Another user's turn has completed: {is_answered}.")
+    judge(
+        server.poll() is None and is_answered,
+        f"The server's exit status is {server.poll()} {said}. Another user's turn has completed: {is_answered}.",
+    )
 
 
 asyncio.run(main())

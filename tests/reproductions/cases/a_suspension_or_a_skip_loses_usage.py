@@ -41,7 +41,9 @@ async def main():
     turns, server = await Turns.open(client), await Turns.open(await runnel.Client(cluster.servers))
     await turns.subscribe("billing")
     asyncio.create_task(server.serve(answer))
-    asyncio.create_task(turns.consume("billing", lambda batch: events.update({it["key"]: it for it in batch})))
+    asyncio.create_task(
+        turns.consume("billing", lambda batch: events.update({it["key"]: it for it in batch}))
+    )
     names = {f"{kind}/{number}": kind for kind in KINDS for number in range(COUNT)}
     await asyncio.gather(*(turns.send(name, kind) for name, kind in names.items()))
     await asyncio.sleep(1)
@@ -57,7 +59,13 @@ async def main():
     billed = {kind: collections.Counter() for kind in KINDS}
     for event in events.values():
         billed[names[event["conversation"]]].update(event["usage"])
-    judge(billed == added, " ".join(f"At a {it}, handlers added {dict(added[it])}, and the feed has {dict(billed[it])}." for it in KINDS))
+    judge(
+        billed == added,
+        " ".join(
+            f"At a {it}, handlers added {dict(added[it])}, and the feed has {dict(billed[it])}."
+            for it in KINDS
+        ),
+    )
 
 
 asyncio.run(main())

@@ -19,7 +19,12 @@ import runnel
 from runnel.turns import Turns
 
 # The word typescript has `run` build that client.
-DIST = pathlib.Path(os.environ.get("TS_CLIENT") or pathlib.Path(runnel.__file__).resolve().parents[3] / "typescript") / "dist"
+DIST = (
+    pathlib.Path(
+        os.environ.get("TS_CLIENT") or pathlib.Path(runnel.__file__).resolve().parents[3] / "typescript"
+    )
+    / "dist"
+)
 WORKER = """
 const [{ connect }, { Turns }] = await Promise.all(["index.js", "turns/index.js"].map((it) => import(`${process.argv[1]}/${it}`)));
 const { writeFile } = await import("node:fs/promises");
@@ -66,7 +71,10 @@ async def main():
         require(await comes_to(turns, name, ["waiting"], 30), f"The turn of {name!r} does not wait.")
     await asyncio.sleep(3)
     untold = [name for name in kinds if not os.path.exists(name)]
-    judge(not untold, f"Of {len(kinds)} waiting turns, {len(untold)} have not run the step that tells the approver: {untold}.")
+    judge(
+        not untold,
+        f"Of {len(kinds)} waiting turns, {len(untold)} have not run the step that tells the approver: {untold}.",
+    )
 
 
 asyncio.run(main())

@@ -22,7 +22,9 @@ import runnel
 from runnel.turns import Turns
 
 PACKAGE = pathlib.Path(runnel.__file__).resolve().parent
-ADAPTERS = glob.glob(os.environ.get("ADAPTERS_PATH", f"{PACKAGE.parents[1]}/adapter-tests/.venv/lib/*/site-packages"))
+ADAPTERS = glob.glob(
+    os.environ.get("ADAPTERS_PATH", f"{PACKAGE.parents[1]}/adapter-tests/.venv/lib/*/site-packages")
+)
 PORTS, NAMES = (22501, 22502), [f"ada/{number}" for number in range(5)]
 SERVER = """
 import sys, uvicorn
@@ -62,7 +64,9 @@ async def main():
     asyncio.create_task(turns.serve(answer))
     env = os.environ | {"PYTHONPATH": ":".join([str(PACKAGE.parent), *ADAPTERS])}
     frozen, _ = (subprocess.Popen([sys.executable, "-c", SERVER, str(port)], env=env) for port in PORTS)
-    require(await until(lambda: all(map(listens, PORTS)), 60), "The servers did not start. Set ADAPTERS_PATH.")
+    require(
+        await until(lambda: all(map(listens, PORTS)), 60), "The servers did not start. Set ADAPTERS_PATH."
+    )
     frozen.send_signal(signal.SIGSTOP)
     page = ["node", "--input-type=module", "-e", PAGE, PACKAGE / "turns/browser.js", *map(str, PORTS), *NAMES]
     require((await asyncio.to_thread(subprocess.run, page)).returncode == 0, "The page could not send.")
