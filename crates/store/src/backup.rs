@@ -15,6 +15,7 @@ use runnel_model::backup::{
 };
 use runnel_model::channel::{Key, Record};
 use runnel_model::ids::{SpaceId, TopicId};
+use runnel_model::storage::REPAIR_BATCH;
 use runnel_model::summary::Summary;
 use runnel_proto::Position;
 use runnel_proto::limits::{MAX_NAME_BYTES, PAGE_BYTES};
@@ -211,10 +212,12 @@ impl SpaceReader {
         Ok(Page { is_last: true, ..page })
     }
 
+    /// A page stops before a damaged message. The search goes on a little, so that those nearby are repaired in the same pass.
     fn messages(&self, ranges: &[MessageRange]) -> Result<Page, Fault> {
         let (parts, index) = (&*self.parts, &*self.view.index);
         let (mut page, mut room, mut now) = (Page::default(), PAGE_BYTES, self.now());
-        let due = now + PAGE_TIME;
+        let (due, mut beyond_damage) = (now + PAGE_TIME, 0);
+        let is_over = |page: &Page, beyond_damage| page.stop() == Stop::Gone || beyond_damage >= REPAIR_BATCH;
         for range in ranges {
             let record =
                 self.view.stored_record(self.space, range.key())?.filter(|_| self.summary.owns(range.key()));
@@ -224,7 +227,7 @@ impl SpaceReader {
                 || range.last > record.last
                 || !(1..=range.last).contains(&range.first)
             {
-                page.set_stop(Stop::Gone);
+                page.set_stop(if page.stop() == Stop::Damaged { Stop::Damaged } else { Stop::Gone });
                 break;
             }
             let tail = Vec::from_iter(record.tail());
@@ -233,6 +236,7 @@ impl SpaceReader {
             for position in (range.first..=range.last).map(|seq| Position::new(range.life, seq)) {
                 finder.plan(parts, index, position, range.last, (room - bytes.len()) as u64)?;
                 match finder.find_planned(parts, index, position, now)?.as_ref().map(|it| it.stored()) {
+                    _ if page.stop() == Stop::Damaged => beyond_damage += 1,
                     None => page.set_stop(Stop::Gone),
                     Some(message) if message.is_tombstone() => page.set_stop(Stop::Damaged),
                     Some(message) => {
@@ -240,16 +244,16 @@ impl SpaceReader {
                         count += 1;
                     }
                 }
-                if count % MESSAGES_PER_CLOCK_READING == 1 {
+                if count % MESSAGES_PER_CLOCK_READING == 1 || beyond_damage > 0 {
                     now = self.now();
                 }
-                if page.stop() != Stop::Full || bytes.len() >= room || now >= due {
+                if is_over(&page, beyond_damage) || bytes.len() >= room || now >= due {
                     break;
                 }
             }
             room = room.saturating_sub(bytes.len());
             page.messages.extend((count > 0).then(|| Messages { count, bytes: bytes.into() }));
-            if page.stop() != Stop::Full || room == 0 || now >= due {
+            if is_over(&page, beyond_damage) || room == 0 || now >= due {
                 break;
             }
         }

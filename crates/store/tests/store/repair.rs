@@ -98,6 +98,33 @@ fn a_read_finds_all_of_a_run_of_damaged_messages_and_goes_on_after_their_repair(
 }
 
 #[test]
+fn a_backup_s_page_stops_at_damage_and_finds_what_is_damaged_beyond_it() {
+    use prost::Message;
+    use runnel_model::backup::{BackupRead, MessageRange, MessageRanges, Page, Query, Stop, Wanted};
+
+    let (drive, mut damaged, sound, places) = replicas(20);
+    damaged.backup = Some(7);
+    damaged.checkpoint().unwrap();
+    [3, 4, 7, 12, 19].into_iter().for_each(|at| flip(&drive, places[at]));
+    let life = damaged.shard.read(SPACE, "chat").first.life;
+    let range = |first, last| MessageRange { topic: TOPIC.0, name: "chat".into(), life, first, last };
+    let wanted = Wanted::Messages(MessageRanges { ranges: vec![range(1, 10), range(11, 20)] });
+    let query = Query { wanted: Some(wanted) }.encode_to_vec().into();
+    let mut done = Vec::new();
+    damaged
+        .store
+        .run(Job::Backup(JobId(0), BackupRead { backup: 7, space: SPACE, query }), &mut done)
+        .unwrap();
+    let Some(Done::BackupPage(_, Some(page))) = done.pop() else { panic!("{done:?}") };
+    let page = Page::decode(page).unwrap();
+    assert_eq!(
+        (Vec::from_iter(page.messages.iter().map(|it| it.count)), page.stop()),
+        (vec![3], Stop::Damaged)
+    );
+    assert_eq!(repair_from(&damaged.store, SPACE, &sound.store).unwrap(), 5);
+}
+
+#[test]
 fn a_crash_at_any_point_of_a_repair_leaves_the_tombstone_or_the_message() {
     for changes in 0.. {
         let (drive, damaged, sound, places) = replicas(3);
