@@ -25,3 +25,4 @@ Another was that a new leader can propose those unbindings at once, or leave the
 They now wait outside any batch for whatever is logged first.
 
 **What is left.** A channel with a verdict may expire while its shard has no leader. A copy from the next leader's first second then brings that name to a node that claims the cutoff. That node's next pass removes it.
+[4518](4518-three-faults-in-the-fixes-of-erasure.md) has closed that since.

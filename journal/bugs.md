@@ -971,3 +971,4 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [4739](4739-an-unsent-approval-could-not-be-taken-back.md) An unsent approval could not be taken back.
 - [4740](4740-the-next-js-chat-hid-refunds-and-failures.md) The Next.js chat hid refunds and failures.
 - [4517](4517-a-backup-had-damage-repaired-singly.md) A backup had damage repaired one message at a time.
+- [4518](4518-three-faults-in-the-fixes-of-erasure.md) Three faults in the fixes of erasure.

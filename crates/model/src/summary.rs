@@ -247,10 +247,9 @@ impl Summary {
         }
     }
 
-    /// A copy of this checkpoint has nothing that died before this time.
+    /// A copy of this checkpoint has nothing that died before this time, except names in verdicts and tombstones.
     pub fn deaths_from(&self) -> LogTime {
-        let has_names = !self.handles.is_empty() || !self.verdicts.is_empty();
-        self.time.saturating_sub(if has_names { DEAD_NAMES_LINGER } else { 0 })
+        self.time.saturating_sub(if self.handles.is_empty() { 0 } else { DEAD_NAMES_LINGER })
     }
 
     /// Whether no split has given a hash to another shard. Only the cluster's description has the founding ranges.

@@ -81,7 +81,7 @@ pub async fn erase(
         let cutoff = order_erasure(client).await?;
         let mut erasure = Erasure { client, connection, cutoff, unfinished: Vec::new() };
         let finish = async {
-            let Compacted { began, shortfalls, .. } = erasure.unlist().await?;
+            let Compacted { began, shortfalls } = erasure.unlist().await?;
             erasure.record(archives, names).await?;
             erasure.await_nodes().await?;
             if forbids_backups {
@@ -130,10 +130,9 @@ impl Erasure<'_> {
             "the lists of conversations may still have expired names, and any archive has not been told. Run this again"
                 .into(),
         ];
-        let compacted = compact_indexes(self.client).await?;
-        if compacted.has_dropped_names {
-            self.cutoff = order_erasure(self.client).await?;
-        }
+        let Some(compacted) = compact_indexes(self.client).await? else { return Ok(Compacted::NOTHING) };
+        // Others may have taken names out meanwhile, even if this run has found none.
+        self.cutoff = order_erasure(self.client).await?;
         Ok(compacted)
     }
 

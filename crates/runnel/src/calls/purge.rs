@@ -66,16 +66,20 @@ pub async fn purge(client: &Client, args: Args, connection: &Connection) -> Resu
     let purge =
         Purge { client, connection, cluster: &cluster, names, force: args.force, dry_run: args.dry_run };
     let mut counts = Counts::default();
-    for described in chosen {
-        let topic = &described.name;
-        let deleted = purge.delete_all(described, &mut counts).await;
-        match deleted.and(purge.unlist(described).await) {
-            Err(error) if counts.deleted > 0 && !args.dry_run => {
-                let done = format!("{} channels are deleted, but not all in topic {topic}", counts.deleted);
-                return Err(exit::after_effect(error, done));
-            }
-            result => result.with_context(|| format!("in topic {topic}"))?,
+    let deleted = async {
+        for topic in &chosen {
+            purge.delete_all(topic, &mut counts).await.with_context(|| format!("in topic {}", topic.name))?;
         }
+        anyhow::Ok(())
+    };
+    let deleted = deleted.await;
+    // A list that can't be mended must keep no channel, and no name in another list.
+    let unlisted = join_all(chosen.iter().map(|topic| purge.unlist(topic))).await;
+    match deleted.and(unlisted.into_iter().collect()) {
+        Err(error) if counts.deleted > 0 && !args.dry_run => {
+            return Err(exit::after_effect(error, format!("{} channels are deleted", counts.deleted)));
+        }
+        result => result?,
     }
     note!("Channels {}: {}.", if args.dry_run { "that would be deleted" } else { "deleted" }, counts.deleted);
     if counts.unread > 0 {
@@ -179,7 +183,10 @@ impl Purge<'_> {
         let request = json!({ "folder": folder }).to_string();
         match self.client.turns(&topic.name, u64::MAX).ask("compact_index", &request).await {
             Ok(_) => Ok(()),
-            Err(failure) => bail!("the deleted names may still be in the list of {folder}/: {failure}"),
+            Err(failure) => bail!(
+                "the deleted names may still be in the list of {folder}/ in topic {}: {failure}",
+                topic.name
+            ),
         }
     }
 }

@@ -72,26 +72,27 @@ pub async fn delete_reporting(client: &Client, named: &Named, force: bool) -> Re
 pub struct Compacted {
     /// Those that went before this time have been taken out.
     pub began: u64,
-    pub has_dropped_names: bool,
     /// One remark for each topic in which some may be left.
     #[serde(skip)]
     pub shortfalls: Vec<String>,
 }
 
-/// Takes the names of conversations that have gone out of the indexes of all topics.
-pub async fn compact_indexes(client: &Client) -> Result<Compacted> {
-    let mut all = Compacted { began: u64::MAX, has_dropped_names: false, shortfalls: Vec::new() };
-    let cluster = client.ready().await?;
+impl Compacted {
+    pub const NOTHING: Compacted = Compacted { began: u64::MAX, shortfalls: Vec::new() };
+}
+
+/// Takes the names of conversations that have gone out of the indexes of all topics. `None` if no topic has conversations.
+pub async fn compact_indexes(client: &Client) -> Result<Option<Compacted>> {
+    let (cluster, mut all) = (client.ready().await?, None);
     for topic in cluster.topics.iter().filter(|it| has_conversations(&cluster, it)) {
+        let all = all.get_or_insert(Compacted::NOTHING);
         let topic = &topic.name;
         match client.turns(topic, u64::MAX).ask("compact_indexes", "{}").await {
             Ok(answer) => {
                 let one: Compacted = serde_json::from_str(&answer)?;
                 all.began = all.began.min(one.began);
-                all.has_dropped_names |= one.has_dropped_names;
             }
             Err(failure) => {
-                all.has_dropped_names = true;
                 all.shortfalls.push(format!(
                     "the lists of the topic {topic} may still have names of expired conversations: {failure}"
                 ));

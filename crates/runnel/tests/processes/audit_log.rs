@@ -165,6 +165,25 @@ async fn streams_and_the_console_name_their_callers_once() {
     let about_channels = parse(&text).into_iter().filter(|line| line["target"]["channel"].is_string());
     assert_eq!(about_channels.count(), expected.len() + 3, "{text}");
     assert!(!text.contains(BODY) && !text.contains(&ops[ops.len() - 40..]));
+    let gateways = || matching(&output(&guarded), &json!({ "call": "gateway" }));
+    until("the reads have their gateway's line", async || !gateways().is_empty()).await;
+    for line in gateways() {
+        assert!(line["node_certificate"] == true && line["address"].is_string(), "{line}");
+    }
+}
+
+/// Somebody else may have taken a name out of a list after the first order.
+#[tokio::test(flavor = "multi_thread")]
+async fn an_erasure_is_ordered_again_after_its_walk_over_the_lists_even_if_that_found_nothing() {
+    let guarded = Guarded::start(1, &[]);
+    for words in ["topic create chat --history forever --holds-turns true", "cluster erase"] {
+        let mut command = runnel(words);
+        command.env("RUNNEL_SERVERS", guarded.cluster.servers());
+        command.env("RUNNEL_TOKEN", guarded.token("ops", &everything()));
+        run(command.env("RUNNEL_TLS_CA", guarded.cluster.certificates().join("ca.pem"))).await.ok();
+    }
+    let orders = || matching(&output(&guarded), &json!({ "call": "erase" })).len();
+    until("both orders have their lines", async || orders() == 2).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -386,6 +386,10 @@ async fn only_an_administrator_marks_a_topic_as_one_of_turns() {
     assert_refused(worker.set_topic(mark.clone()).await, Code::Forbidden);
     let operator = guarded.client(&guarded.token("ops", &[on_prefix(Action::Admin, "default", "")])).await;
     operator.set_topic(mark).await.unwrap();
+    let unmark = TopicChange { holds_turns: Some(false), ..topic("default") };
+    for change in [unmark, TopicChange { idle: Some(1_000), ..topic("default") }] {
+        assert_refused(worker.set_topic(change).await, Code::Forbidden);
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -49,6 +49,10 @@ impl DeadNames {
         Ok(found)
     }
 
+    pub fn are_only_handles(&self) -> bool {
+        self.names.is_empty()
+    }
+
     pub fn is_empty(&self) -> bool {
         self.names.is_empty() && !self.has_handles
     }

@@ -33,7 +33,8 @@ use runnel_model::storage::{Done, ErasurePace, ErasureReport};
 use runnel_proto::NEVER;
 use runnel_proto::wire::erasure_status::{Obstacle, Stage};
 
-use self::lingering::{Awaited, DeadNames};
+use self::lingering::Awaited;
+pub use self::lingering::DeadNames;
 pub use self::listed::{ListedOffsets, has_erased};
 use self::losses::Losses;
 pub use self::state::{CheckpointEffects, ErasureState};

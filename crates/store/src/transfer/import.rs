@@ -27,6 +27,7 @@ use super::chunk::{self, Chunk, Item};
 use super::locations::Locations;
 use crate::catalog::{self, Catalog};
 use crate::contents::{self, Label};
+use crate::erasure::DeadNames;
 use crate::error::{Error, Fault};
 use crate::kept::{Haul, Kept};
 use crate::keys::{self, IndexKey, Writes};
@@ -152,6 +153,10 @@ impl Imports {
         };
         let _committing = self.committing.write();
         self.commit_with(parts, kept, Some((space, &summary)))?;
+        // Nothing says when such a name died, and a sender of an earlier release keeps one for long.
+        if !DeadNames::find(&parts.ledger.view()).is_ok_and(|found| found.are_only_handles()) {
+            parts.ledger.commit(Writes::default(), |catalog| catalog.standing.erasure.note_copy(space, 0))?;
+        }
         self.open.lock().remove(&space);
         Ok(Ok(Some(catalog::saved(&parts.ledger.view(), space, &summary)?)))
     }

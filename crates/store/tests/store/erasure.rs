@@ -238,12 +238,14 @@ fn bind_secret(rig: &mut Rig) {
 #[test]
 fn a_copy_from_after_the_cutoff_sets_its_receiver_back_if_it_may_name_what_died_before() {
     let keep_verdict = |rig: &mut Rig| rig.shard.summary.verdicts.push(verdict_on(SECRET));
-    for keep_name in [bind_secret, keep_verdict] {
+    for (keep_name, age) in
+        [(bind_secret as fn(&mut Rig), 2_000), (keep_verdict, 2_000), (keep_verdict, 600_000)]
+    {
         let (mut sender, mut receiver) = (with_a_secret(&Drive::new(0), 2), Rig::on(&Drive::new(1)));
         keep_name(&mut sender);
         sender.delete(SECRET);
         let died_at = sender.shard.summary.time;
-        sender.wait(2_000);
+        sender.wait(age);
         sender.checkpoint().unwrap();
         receiver.wait(died_at + 1_000 - receiver.shard.summary.time);
         erase(&mut receiver);

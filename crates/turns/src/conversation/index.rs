@@ -411,7 +411,6 @@ async fn compact(topic: &Topic, folder: &str, mut found_gone: BTreeSet<String>) 
 pub struct Compacted {
     /// The compaction may have missed what went after this time.
     began: u64,
-    has_dropped_names: bool,
 }
 
 /// Takes the names of expired and deleted conversations out of every index of the topic, so that they can be erased.
@@ -426,34 +425,33 @@ pub async fn compact_all(topic: Topic) -> Outcome<Compacted> {
     let is_bucket_failing = &AtomicBool::new(false);
     let work = folders.into_iter().map(|(folder, is_cold)| async move {
         if is_cold && is_bucket_failing.load(Relaxed) {
-            return Ok(false);
+            return Ok(());
         }
         drop_absent_names(topic, &folder).await.inspect_err(|failure| {
             is_bucket_failing.fetch_or(is_cold && failure.error().is_transient(), Relaxed);
         })
     });
-    let add = |all: Outcome<bool>, one: Outcome<bool>| ready(all.and_then(|all| Ok(one? || all)));
-    let has_dropped_names = stream::iter(work).buffer_unordered(AT_ONCE).fold(Ok(false), add).await?;
-    Ok(Compacted { began: began?, has_dropped_names })
+    stream::iter(work).buffer_unordered(AT_ONCE).fold(Ok(()), |all, one| ready(all.and(one))).await?;
+    Ok(Compacted { began: began? })
 }
 
-/// Takes the names that have no conversation out of a folder's index, and says whether there were any.
+/// Takes the names that have no conversation out of a folder's index.
 ///
 /// An index that a compaction would leave with such names is deleted, and the next list rebuilds it. A full disk refuses
 /// a compaction, a trim spares what another group has yet to read, and an empty index still has its folder's name.
-pub async fn drop_absent_names(topic: &Topic, folder: &str) -> Outcome<bool> {
+pub async fn drop_absent_names(topic: &Topic, folder: &str) -> Outcome<()> {
     let leaves: Vec<_> = read(topic, folder).await?.entries.into_keys().collect();
     let (count, gone) = (leaves.len(), absent(topic, folder, leaves).await?);
     if gone.len() < count {
         if gone.is_empty() {
-            return Ok(false);
+            return Ok(());
         }
         unless(&[Code::DiskFull], compact(topic, folder, gone.clone()).await)?;
         if !read(topic, folder).await?.entries.keys().any(|leaf| gone.contains(leaf)) {
-            return Ok(true);
+            return Ok(());
         }
     }
-    delete_channel(topic, topic.channel(&index_of(folder))).await.map(|()| true)
+    delete_channel(topic, topic.channel(&index_of(folder))).await
 }
 
 /// Appends the entries, and trims the records that they were read from.
