@@ -13,6 +13,7 @@ pub(super) mod forecasts;
 pub(super) mod intake;
 pub(super) mod latecomers;
 pub(super) mod rations;
+mod reporters;
 pub(super) mod rights;
 pub(super) mod rows;
 pub(super) mod stored_commits;

@@ -188,7 +188,8 @@ impl LeaderContext<'_> {
         if bytes.abs_diff(before) <= before / 4 {
             return true;
         }
-        let fits = bytes < before || self.has_room_to_pin(pinner.subject, Pin::Accepted, bytes - before);
+        let fits =
+            bytes < before || self.has_room_to_pin(pinner.subject, Pin::for_size(bytes), bytes - before);
         self.local.clients.count_pinned(pinner, bytes as isize - before as isize);
         *charged = bytes as u32;
         fits
