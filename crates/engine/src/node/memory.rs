@@ -42,10 +42,6 @@ impl Node {
             are_tables_full,
             was_short: memory.short_at.is_some_and(|at| checkpoints <= at + 1),
             is_relief_coming: !self.checkpoints.has_hung(self.now),
-            has_new_leader_waiting: self
-                .workers
-                .shards()
-                .any(|it| it.is_new_leader_short_of_records(self.now)),
             is_backlog_full: backlog > budget.followers_backlog(),
         };
 

@@ -67,8 +67,7 @@ impl Lookups {
             && self.free() > 0
             && let Some(shard) = self.waiting.pop_front()
         {
-            // The next tick queues one that yields again.
-            let replica = shards.get_mut(shard).filter(|replica| !replica.yields_lookups(cx.read()));
+            let replica = shards.get_mut(shard);
             let wants_more = replica.is_some_and(|replica| {
                 self.under_way += replica.look_up(self.free(), cx);
                 replica.state.table.has_wanted()

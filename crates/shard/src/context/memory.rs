@@ -20,8 +20,6 @@ pub struct MemoryState {
     pub was_short: bool,
     /// Replicas that wait for memory can expect some, since no checkpoint has hung.
     pub is_relief_coming: bool,
-    /// A new leader has yet to load the records of the entries before its own, so followers ask for none.
-    pub has_new_leader_waiting: bool,
     /// The followers have as many unapplied entries as may wait in memory.
     pub is_backlog_full: bool,
 }

@@ -54,19 +54,6 @@ impl Shard {
             || self.awaits_memory && cx.view.memory.is_relief_coming
     }
 
-    /// Whether clients wait for this replica to catch up as their leader, and it has more lookups than it may begin.
-    pub fn is_new_leader_short_of_records(&self, now: Instant) -> bool {
-        self.consensus.leads()
-            && self.state.summary.term < self.consensus.term()
-            && self.state.table.has_wanted()
-            && !self.state.lookups.hang(now)
-    }
-
-    /// Whether the replica leaves the disk to a new leader for now.
-    pub fn yields_lookups(&self, cx: ReadContext) -> bool {
-        cx.view.memory.has_new_leader_waiting && !self.consensus.leads()
-    }
-
     /// Asks the index for up to `most` of the wanted records, in their order. Says how many.
     pub fn look_up(&mut self, most: usize, cx: &mut Context) -> usize {
         // No message waits behind a crowd of queries.
