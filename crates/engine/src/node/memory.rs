@@ -45,7 +45,6 @@ impl Node {
             is_backlog_full: backlog > budget.followers_backlog(),
         };
 
-        let answered_at = self.workers.shards().map(|replica| replica.state.lookups.answered_at()).max();
         let workers = self.workers.count() as u64;
         let credit = budget.unsaved().saturating_sub(unsaved).div_ceil(workers);
         for worker in self.workers.iter_mut() {
@@ -54,9 +53,6 @@ impl Node {
                 budget.leaders_reserve() / workers,
                 budget.unsaved() / TURNS,
             );
-            for replica in worker.shards.iter_mut() {
-                replica.state.lookups.note_disk_answered(answered_at.unwrap_or_default());
-            }
             worker.renew_lookups(
                 (budget.lookups() / workers) as usize,
                 table_room.div_ceil(workers),

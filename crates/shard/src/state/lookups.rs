@@ -1,15 +1,11 @@
 //! Times a replica's lookups in the index. Entries and queries go in order, so one lookup that hangs holds up all behind it.
 
 use std::collections::VecDeque;
-use std::time::Duration;
 
 use runnel_model::config::STALL;
 use runnel_model::time::Instant;
 
 use super::SlotId;
-
-/// A job hangs after this long even on a disk that answers other shards.
-const LONGEST_WAIT: Duration = Duration::from_secs(20);
 
 /// The jobs that are under way.
 #[derive(Default)]
@@ -18,10 +14,6 @@ pub struct Lookups {
     jobs: VecDeque<SlotId>,
     /// Since when the first of them has been the oldest.
     oldest_since: Instant,
-    /// A later job has been answered since then.
-    is_overtaken: bool,
-    /// When the disk last answered any of the node's shards.
-    answered_at: Instant,
     /// A leader has waited for them. That outlasts the leadership, so that a disk which hangs does not get its shards back.
     is_awaited: bool,
 }
@@ -29,7 +21,7 @@ pub struct Lookups {
 impl Lookups {
     pub fn begin(&mut self, first: SlotId, now: Instant) {
         if self.jobs.is_empty() {
-            (self.oldest_since, self.is_overtaken, self.is_awaited) = (now, false, false);
+            (self.oldest_since, self.is_awaited) = (now, false);
         }
         self.jobs.push_back(first);
     }
@@ -37,28 +29,18 @@ impl Lookups {
     pub fn end(&mut self, first: SlotId, now: Instant) {
         let Some(at) = self.jobs.iter().position(|&it| it == first) else { return };
         self.jobs.remove(at);
-        (self.is_overtaken, self.answered_at) = (at != 0, now);
         if at == 0 {
             self.oldest_since = now;
         }
-    }
-
-    pub fn answered_at(&self) -> Instant {
-        self.answered_at
-    }
-
-    pub fn note_disk_answered(&mut self, at: Instant) {
-        self.answered_at = self.answered_at.max(at);
     }
 
     pub fn note_leadership(&mut self) {
         self.is_awaited = true;
     }
 
-    /// Whether the oldest job hangs. It may only be queued behind other shards' jobs, as long as those are answered and it is not overtaken.
+    /// Whether the oldest job hangs. It does not matter how long the queue is, nor whether later jobs pass.
     pub fn hang(&self, now: Instant) -> bool {
-        let may_be_queued = !self.is_overtaken && now < self.answered_at + STALL;
-        !self.jobs.is_empty() && now >= self.oldest_since + if may_be_queued { LONGEST_WAIT } else { STALL }
+        !self.jobs.is_empty() && now >= self.oldest_since + STALL
     }
 
     /// Whether that has held up a leader.
@@ -87,13 +69,6 @@ mod tests {
         let mut lookups = three_jobs();
         lookups.end(SlotId(0), Instant::ZERO + STALL / 2);
         assert!(lookups.advance(Instant::ZERO + STALL));
-    }
-
-    #[test]
-    fn a_job_behind_other_shards_jobs_hangs_only_once_those_are_no_longer_answered() {
-        let mut lookups = three_jobs();
-        lookups.note_disk_answered(Instant::ZERO + STALL);
-        assert!(lookups.advance(Instant::ZERO + STALL * 3 / 2) && lookups.hang(Instant::ZERO + 2 * STALL));
     }
 
     #[test]
