@@ -168,6 +168,7 @@ fn inspects_follows_and_holds_of_large_records_keep_to_the_memory() {
             assert!(served > if kind == 0 { 799 } else { 100 }, "only {served} calls were served");
         }
         assert!((100..400).contains(&world.counter(A, "holds")));
+        world.attached(client);
         assert!(world.losses_told(client).iter().all(|&code| code == Code::LimitReached));
     });
 }
@@ -202,6 +203,23 @@ fn a_follow_on_a_subject_s_behalf_takes_only_that_subject_s_memory() {
         let modest = follow_as(world, 2, &Subject::new(TOPIC, "modest"));
         assert_eq!(world.outcome(calls[999]).err().map(|it| it.code()), Some(Code::Overloaded));
         assert_ne!(world.outcome(modest).err().map(|it| it.code()), Some(Code::Overloaded));
+    });
+}
+
+#[test]
+fn follows_of_large_records_leave_room_for_ordinary_ones() {
+    play_with(MEMORY, |world, client| {
+        let follow = |world: &mut World, channel: &Subject, await_creation| {
+            let follow = Follow { wait: 5_000, await_creation, ..Follow::default() };
+            let call = world.call(client, channel, None, |it| Operation::Follow(it, follow));
+            world.run_for(10 * MILLISECOND);
+            call
+        };
+        let large = channels_with_many_producers(world, client, 120);
+        let calls = Vec::from_iter(large.iter().map(|channel| follow(world, channel, false)));
+        let ordinary = follow(world, &Subject::new(TOPIC, "ordinary"), true);
+        assert_eq!(world.outcome(calls[119]).err().map(|it| it.code()), Some(Code::Overloaded));
+        assert_ne!(world.outcome(ordinary).err().map(|it| it.code()), Some(Code::Overloaded));
     });
 }
 
