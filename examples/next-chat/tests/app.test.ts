@@ -178,6 +178,8 @@ test("SIGTERM lets a running answer end, takes no new turn, and exits although a
   deepEqual([status, attempt, late.status, late.attempt], ["completed", 1, "queued", 0]);
   await start(t);
   await shows(page, "ready", "Hello", `${begun}It ends.`);
+  // A later test's server would take this turn over, and add a request to that test's count.
+  await until(async () => (model.release(), (await lastTurnOf("late")).status === "completed"));
 });
 
 test("a message outlasts an outage and a reload, and is stored once", async (t) => {
