@@ -346,3 +346,25 @@ test("an approval that has not left the page yields to a denial, a stop and a ne
   );
   deepEqual([paid, errors], [[], []]);
 });
+
+test("a page shows another adapter's images, and does not claim that its cut call was not made", async (t) => {
+  const stage = await Stage.open(t, cluster.servers, () => []);
+  await stage.serve(async function* (turn) {
+    yield { type: "agent_message", result_step: "own" };
+    yield {
+      type: "media",
+      content: [{ type: "image", source: { type: "data", value: "AQID", mimeType: "image/png" } }],
+    };
+    yield { type: "tool_call", id: "1", name: "pay", arguments: {} };
+    await turn.step("pay", () => stage.turns.stop("c").then(() => NEVER));
+  });
+  const chat = await stage.tab("c");
+  await chat.sendMessage({ text: "Go" });
+  await shows(chat, "ready", "user: Go", "assistant: [file][tool-pay output-error]");
+  deepEqual(chat.lastMessage!.parts[0], {
+    type: "file",
+    mediaType: "image/png",
+    url: "data:image/png;base64,AQID",
+  });
+  match(chat.lastMessage!.parts.find(isToolUIPart)!.errorText!, /ended before/);
+});

@@ -737,3 +737,27 @@ test("a call whose result a transform has withheld does not pass for one that wa
   }
   deepEqual(resultsIn(stage.prompts[1]!), [CUT_SHORT]);
 });
+
+test("a policy that judges otherwise after a kill does not hide the call that it had allowed", async (t) => {
+  const stage = await Stage.open(t, cluster.servers, (it) =>
+    isAfterTools(it) ? ["Fine."] : [{ call: "pay" }],
+  );
+  for (const [verdict, told] of [
+    ["denied", CUT_SHORT],
+    ["user-approval", "paid"],
+  ] as const) {
+    let runs = 0;
+    const pay = noting([], "pay", { execute: () => (runs++ ? "paid" : NEVER) });
+    const toolApproval = { pay: () => (runs ? verdict : "not-applicable") } as const;
+    const serve = () =>
+      stage.serve((turn) => run(turn, { model: stage.model, tools: { pay }, toolApproval }));
+    const first = await serve();
+    await stage.turns.send(verdict, "Go");
+    await until(() => runs);
+    await first.kill();
+    const second = await serve();
+    await stage.reaches(verdict, "completed");
+    await second.handOver();
+    deepEqual(resultsIn(stage.prompts.at(-1)!), [told]);
+  }
+});

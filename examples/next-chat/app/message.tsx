@@ -19,6 +19,16 @@ export function Message({ chat, message }: { chat: Chat; message: UIMessage }) {
     <article data-role={message.role} data-pending={pending?.status}>
       {message.parts.map((part, index) => {
         if (part.type === "text") return <p key={index}>{part.text}</p>;
+        if (part.type === "file" && part.url.startsWith("data:image/"))
+          return <img key={index} src={part.url} alt={part.filename ?? "An image"} />;
+        if (part.type === "file")
+          return (
+            <p key={index}>
+              <a href={part.url} download={part.filename ?? ""}>
+                {part.filename ?? "A file"}
+              </a>
+            </p>
+          );
         return isToolUIPart(part) && <ToolCall key={index} chat={chat} call={part} />;
       })}
       {note && <small>{note}</small>}

@@ -53,8 +53,9 @@ type Caller = Tool & { experimental_toolCaller?: { bind?(tools: ToolSet): Tool }
  */
 type Kind = "tool" | "effect" | "told";
 
-/** What ends a tool early. One that throws after `signal` has aborted has no outcome. */
+/** What decides whether a tool runs, and for how long. One that throws after `signal` has aborted has no outcome. */
 interface Bounds {
+  toolApproval: unknown;
   signal: AbortSignal;
   timeout: TimeoutConfiguration<ToolSet> | undefined;
 }
@@ -153,7 +154,7 @@ export class Calls {
     }
     if (tool.execute) {
       own.execute = (input: unknown, options) =>
-        this.#execute(name, tool, options.toolCallId, input, bounds.signal, () =>
+        this.#execute(name, tool, options.toolCallId, input, bounds, () =>
           withTimeout(getToolTimeoutMs(bounds.timeout, name), options.abortSignal, async (abortSignal) =>
             lastOf(tool.execute!(input, { ...options, abortSignal })),
           ),
@@ -170,7 +171,7 @@ export class Calls {
     tool: Tool,
     id: string,
     input: unknown,
-    signal: AbortSignal,
+    { signal, toolApproval }: Bounds,
     call: () => unknown,
   ): Promise<unknown> {
     this.#executed.add(id);
@@ -180,6 +181,14 @@ export class Calls {
     if (this.#halt) throw this.#halt;
     const outcome = await this.#settle(hasEffect ? "effect" : "tool", id, async () => {
       if (this.#hasChanged(id, name, input)) return denial(CHANGED);
+      // A policy that is a function may judge otherwise once the call has had its effect, as if its server dies now.
+      const policies = [
+        toolApproval,
+        (toolApproval as Record<string, unknown> | undefined)?.[name],
+        tool.needsApproval,
+      ];
+      if (policies.some((it) => typeof it === "function"))
+        await this.turn.step(this.#nameOf("allowed", id), () => null);
       signal.throwIfAborted();
       try {
         live = { output: await call() };
@@ -218,7 +227,8 @@ export class Calls {
     if (this.#halt && this.isExecuted(id) && !effect && !this.#outcomes.has(this.#nameOf("tool", id)))
       throw this.#halt;
     if (effect && stateOf(effect) === "output-denied") return this.#settle(kind, id, () => effect);
-    return this.#settle(kind, id, !effect && this.#has("effect", id) ? () => failure(CUT_SHORT) : make);
+    const isUntold = !this.isExecuted(id) && (this.#has("effect", id) || this.#has("allowed", id));
+    return this.#settle(kind, id, isUntold ? () => failure(CUT_SHORT) : make);
   }
 
   /** The outcome of a call that the SDK has ended, as it does by itself if the input is invalid. */
@@ -236,7 +246,10 @@ export class Calls {
   async approval(call: CallPart, reason?: string): Promise<{ approved: boolean; reason?: string }> {
     const [{ id }, name] = [call, this.#nameOf("approval", call.id)];
     if (this.#has("told", id) || !this.#has("tool", id)) this.#resumed.add(id);
-    if ((this.#has("tool", id) || this.#has("effect", id)) && !this.turn.replies.has(name))
+    if (
+      (["tool", "effect", "allowed"] as const).some((kind) => this.#has(kind, id)) &&
+      !this.turn.replies.has(name)
+    )
       return { approved: true };
     await this.turn.step(this.#nameOf("asked", id), () => [call.name, call.arguments]);
     if (!this.#hasChanged(id, call.name, call.arguments))
@@ -303,7 +316,7 @@ export class Calls {
     return this.#outcomes.get(name)!;
   }
 
-  #has(kind: Kind, id: string): boolean {
+  #has(kind: Kind | "allowed", id: string): boolean {
     return this.turn.steps.has(this.#nameOf(kind, id));
   }
 

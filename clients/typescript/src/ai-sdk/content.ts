@@ -47,6 +47,13 @@ function partOf(item: unknown): UIMessage["parts"][number] {
   return fileOf(item) ?? textOf(item);
 }
 
+/** The files of a `media` part, in which the Python adapters give what a model has made. */
+export function filesIn({ type, content }: Fields): FileUIPart[] {
+  return type === "media" && Array.isArray(content)
+    ? content.filter(isObject).flatMap((it) => fileOf(it) ?? [])
+    : [];
+}
+
 function fileOf({ type, source, metadata }: Fields): FileUIPart | undefined {
   if (!isObject(source) || typeof source.value !== "string") return undefined;
   const unnamed = type === "image" ? "image/*" : "application/octet-stream";

@@ -10,7 +10,7 @@ import { createHash } from "node:crypto";
 import type { AssistantContent, ModelMessage, ToolCallPart, ToolResultPart } from "ai";
 
 import type { Part, TurnState } from "../turns/browser.js";
-import { isObject } from "./content.js";
+import { filesIn, isObject } from "./content.js";
 import { type Outcome, modelOutputOf } from "./outcomes.js";
 import {
   CUT_SHORT,
@@ -70,7 +70,7 @@ function responsesIn(parts: readonly Part[]): Response[] {
     if (part.type === FINISH && part.rejected === true && !last?.parts.some(isCall)) responses.pop();
     if (["tool_result", OWN_RESPONSE, FINISH].includes(part.type) || part.break === true) {
       isOver = true;
-    } else if (isCall(part) || ["text", "reasoning", "file"].includes(part.type)) {
+    } else if (isCall(part) || ["text", "reasoning", "file", "media"].includes(part.type)) {
       if (isOver) responses.push({ parts: [] });
       responses.at(-1)!.parts.push(part);
       isOver = false;
@@ -136,6 +136,7 @@ function itemsOf(parts: readonly Part[]): Item[] {
       if (before) before.text += text ?? "";
     } else if (typeof url === "string" && typeof mediaType === "string")
       items.push(fileOf({ type: "file", url, mediaType }));
+    else items.push(...filesIn(part).map(fileOf));
   }
   return items;
 }

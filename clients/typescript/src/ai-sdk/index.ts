@@ -181,7 +181,13 @@ class Run {
     return streamText(
       delegate(options as StreamOptions<ToolSet>, {
         messages: round.messages,
-        tools: tools && calls.stepped(tools, { signal: abortSignal, timeout: options.timeout }),
+        tools:
+          tools &&
+          calls.stepped(tools, {
+            signal: abortSignal,
+            timeout: options.timeout,
+            toolApproval: options.toolApproval,
+          }),
         stopWhen,
         repairToolCall: repair && calls.steppedRepair(repair.bind(options)),
         abortSignal,

@@ -3,6 +3,7 @@
 import type { DynamicToolUIPart, FinishReason, ToolUIPart, UIMessage } from "ai";
 
 import type { Part, TurnState } from "../turns/browser.js";
+import { filesIn } from "./content.js";
 import {
   CUT_SHORT,
   type CallPart,
@@ -51,7 +52,9 @@ export function answerOf(turn: TurnState, asking: Asking): UIMessage | undefined
   const parts = turn.parts.flatMap((part, index): UIPart[] => {
     if (isCall(part)) {
       const result = results.get(part);
-      const ending = cut?.calls.has(part) ? CUT_SHORT : "The call was not made.";
+      // Only a call that names its step is known not to have run.
+      const unrun = part.step ? "The call was not made." : "The answer ended before this call had a result.";
+      const ending = cut?.calls.has(part) ? CUT_SHORT : unrun;
       const state = result
         ? stateOf(part, result)
         : cut
@@ -70,7 +73,9 @@ export function answerOf(turn: TurnState, asking: Asking): UIMessage | undefined
 function otherOf({ type, text, ...fields }: Part, isStreaming: boolean): UIPart[] {
   if ((type === "text" || type === "reasoning") && text !== undefined)
     return fields.break ? [] : [{ type, text, state: isStreaming ? "streaming" : "done" }];
-  return /^((reasoning-)?file$|source-|data-)/.test(type) ? [{ type, ...fields } as UIPart] : [];
+  return /^((reasoning-)?file$|source-|data-)/.test(type)
+    ? [{ type, ...fields } as UIPart]
+    : filesIn({ type, ...fields });
 }
 
 function toolOf(call: CallPart): object {
