@@ -972,3 +972,4 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [4740](4740-the-next-js-chat-hid-refunds-and-failures.md) The Next.js chat hid refunds and failures.
 - [4517](4517-a-backup-had-damage-repaired-singly.md) A backup had damage repaired one message at a time.
 - [4518](4518-three-faults-in-the-fixes-of-erasure.md) Three faults in the fixes of erasure.
+- [4519](4519-four-bugs-that-stay-open.md) Four bugs that stay open.
