@@ -1,6 +1,6 @@
 """`cluster erase` succeeds, and a node that was given shards meanwhile has the names of channels that had expired before it.
 
-The promises: guarantee 14, O34, and issue 77: a copy that arrives is held to the same rule.
+The promises: guarantee 14 and O34: a copy that arrives is held to the same rule.
 The trigger: a rolling upgrade. A worker has died with those channels, and their leaders still run 38686322, which keeps its verdicts for
 minutes. Shards move to an upgraded node while the command waits, and the other nodes are then upgraded.
 It needs EARLIER=PATH, which is that build. With CONTROL=1 no worker dies.

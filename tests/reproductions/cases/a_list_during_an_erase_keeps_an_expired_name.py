@@ -1,6 +1,6 @@
 """`cluster erase` succeeds, and every node's files have the name of a conversation that had expired long before.
 
-The promises: guarantee 14, O34, and issue 77: the command succeeds only when the names are gone.
+The promises: guarantee 14 and O34: the command succeeds only when the names are gone.
 The trigger: the command now orders the erasure first, and again only if it has itself taken a name out of a folder's list. Here the
 folder's owner lists it a few seconds after the order, which takes the name out first. Other users' folders keep the command busy
 until then. With CONTROL=1 nobody lists the folder.
