@@ -17,7 +17,9 @@ from runnel.wire import runnel_pb2 as pb
 NAME = "ada/1"
 LISTING = ["append index", "inspect conversation"]
 START = ["append message", "attach conversation", "append output", "append start", "follow output"]
-END = ["append chunk", "append output", "append end", "lease output", "commit output", "commit conversation"]
+# The detach keeps a lease from outlasting a deletion (journal 4562).
+RELEASE = ["lease output", "commit output", "detach output"]
+END = ["append chunk", "append output", "append end", *RELEASE, "commit conversation"]
 # By the number of clients. A lone sender reads the last answer, and no worker knows what it has listed.
 CALLS = {1: [*START, *LISTING, *END], 3: ["follow conversation", *START, *LISTING, *LISTING, *END]}
 

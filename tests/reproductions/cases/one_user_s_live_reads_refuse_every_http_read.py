@@ -10,9 +10,10 @@ import os
 import time
 
 from cluster import sh
-from runnel.wire import runnel_pb2 as pb
 from verdict import judge, require, say
 from wire import H2, URL, Bystander, Http, Native, admin, metrics, secure_cluster, token
+
+from runnel.wire import runnel_pb2 as pb
 
 MEMORY_MIB, CHANNELS = int(os.environ.get("MEMORY_MIB", 1024)), int(os.environ.get("CHANNELS", 3_600))
 PRODUCERS, PER_CONNECTION = 1_024, 200
@@ -27,7 +28,12 @@ client = Native(1, access)
 shard = client.shard_of(b"chat", b"any")
 client.open(shard)
 appends = [pb.Append(producer=pb.Producer(id=b"w%d" % n)) for n in range(PRODUCERS)]
-frame = pb.ClientFrame(requests=[pb.Request(call=pb.Call(shard=shard, topic=b"chat", awaited=n, append=it)) for n, it in enumerate(appends)])
+frame = pb.ClientFrame(
+    requests=[
+        pb.Request(call=pb.Call(shard=shard, topic=b"chat", awaited=n, append=it))
+        for n, it in enumerate(appends)
+    ]
+)
 calls = [it.call for it in frame.requests]
 for name in set(names):
     for number, call in enumerate(calls, client.number + 1):
@@ -40,7 +46,9 @@ for name in set(names):
 
 bystander = Bystander(nodes=1, live=True)
 time.sleep(3)
-require(not bystander.end("Before the live reads").failed, "The bystander suffered even before the live reads.")
+require(
+    not bystander.end("Before the live reads").failed, "The bystander suffered even before the live reads."
+)
 
 readers = []
 for first in range(0, CHANNELS, PER_CONNECTION):
@@ -56,4 +64,7 @@ bystander = Bystander(nodes=1, live=True)
 time.sleep(8)
 say("An administrator's plain GET gets", Http(1, admin())("GET", URL))
 bystander.end("Beside the live reads")
-judge(not bystander.failed, f"Beside one user's {live_reads} live reads, on a node that uses {cluster.rss_mib()[1]} MiB, {bystander.summary}")
+judge(
+    not bystander.failed,
+    f"Beside one user's {live_reads} live reads, on a node that uses {cluster.rss_mib()[1]} MiB, {bystander.summary}",
+)
