@@ -112,7 +112,7 @@ test("a step or a call that nobody awaits is no unhandled rejection", async (t) 
   await turns.stop("c");
   await sees(id, { status: "stopped" });
   await rejects(step!, /attempt at the turn has ended/);
-  await rejects(renaming, /NO_SUCH_CHANNEL/);
+  await rejects(renaming, { code: "NO_SUCH_CHANNEL" });
 });
 
 test("queued turns run one at a time, with their history", async (t) => {
