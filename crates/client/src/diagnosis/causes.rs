@@ -171,10 +171,10 @@ impl<'a> Nodes<'a> {
                 Some(status) if status.shows("replicas_without_room") => Some(Cause::DiskFull),
                 Some(status) if are_subjects_refused && status.shows("disk_short") => Some(Cause::DiskFull),
                 Some(status) if status.state() == State::CatchingUp => Some(Cause::CatchingUp),
-                Some(status) if has_lost_data(status) => Some(Cause::Damage),
                 Some(status) if status.shows("losing_packets") => Some(Cause::PacketLoss),
                 Some(status) if status.shows("disk_slower_than_peers") => Some(Cause::SlowDisk),
-                Some(status) => status.shows("reads_behind").then_some(Cause::ReadsBehind),
+                Some(status) if status.shows("reads_behind") => Some(Cause::ReadsBehind),
+                Some(status) => has_lost_data(status).then_some(Cause::Damage),
             });
             blame(&mut faults, fault, [node]);
         }

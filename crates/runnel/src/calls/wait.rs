@@ -114,7 +114,10 @@ async fn look(connection: &Connection) -> Result<Result<Look, String>> {
     let is_obstacle = |problem: &&Problem| {
         let is_of_dead_nodes =
             problem.causes.values().all(|nodes| !nodes.is_empty() && nodes.iter().all(is_dead));
-        problem.shards.is_some() || !is_of_dead_nodes
+        // Waiting brings no lost message back, and such a cluster must still be upgraded and resized.
+        let is_loss = problem.main_cause() == Cause::Damage
+            && !statuses.iter().any(|status| status.shows("repairing_replicas"));
+        problem.shards.is_some() || !(is_of_dead_nodes || is_loss)
     };
     Ok(match (survey.diagnosis.problems.iter().find(is_obstacle), silent) {
         (Some(problem), _) if problem.shards.is_some() || problem.main_cause() == Cause::DiskFull => {

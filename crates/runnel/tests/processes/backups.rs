@@ -271,6 +271,9 @@ async fn a_damaged_message_or_folder_is_made_up_for_by_another_replica_or_else_r
     assert_refused(client.read("chat", Start::Oldest, 0).await, Code::Damaged);
     let rest = client.read("chat", Start::From(read[2].position), 0).await.unwrap();
     assert_eq!(rest.messages, read[2..]);
+    let is_known = async || cluster.run("cluster status --json").await.stdout.contains("\"damage\"");
+    until("status names the loss", is_known).await;
+    cluster.run("cluster wait").await.ok();
 }
 
 #[tokio::test(flavor = "multi_thread")]
