@@ -891,6 +891,15 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [4616](4616-a-wait-dropped-the-step-beside-it.md) A wait dropped the step beside it.
 - [4617](4617-a-stop-crashed-a-typescript-server.md) A stop crashed a TypeScript server.
 - [4618](4618-a-large-result-repeated-its-step.md) A large result repeated an HTTP handler's step for ever.
+- [4625](4625-a-full-feed-passed-a-removal-s-trial.md) A full feed passed a removal's trial.
+- [4626](4626-a-restore-froze-the-standby.md) A restore after fast clocks froze the standby.
+- [4627](4627-a-quota-refused-a-closing.md) A topic's quota refused a deletion's closing.
+- [4628](4628-an-unread-limit-refused-a-closing.md) A limit on what is unread refused a deletion's closing.
+- [4629](4629-a-watcher-heard-of-a-deletion-late.md) A watcher heard of a deletion late.
+- [4630](4630-a-recovered-refusal-failed-a-turn.md) A refusal that a handler had got past failed its turn.
+- [4631](4631-a-postponed-takeover-lost-the-longer-answer.md) A postponed takeover lost the longer answer.
+- [4632](4632-tombstones-fill-a-limit-of-channels.md) Tombstones fill a standby's limit of channels.
+- [4633](4633-earlier-programs-beside-the-new-removals.md) Earlier programs beside the new removals.
 - [4560](4560-streams-and-dying-workers-stopped-erasure.md) While answers were streamed and deleted, or workers died in channels that expire, no node finished an erasure.
 - [4562](4562-a-purged-name-stayed-in-an-index-or-a-lease.md) A purge left names in a folder's index and under a worker's lease, and a failing bucket held up `cluster erase`.
 - [4563](4563-commands-destroyed-more-than-they-were-told.md) `channel purge user1` took `user12`, an erasure took the feed's events, and a topic was deleted without a yes.

@@ -215,6 +215,31 @@ async def test_a_handler_that_gives_up_at_a_result_that_is_too_large_fails_its_t
         assert (device.turns["a"]["error"]["code"], len(puppet.calls)) == ("too_large", 1)
 
 
+async def test_a_death_is_retried_though_the_handler_has_got_past_a_refused_result(
+    cluster: Cluster, topic: str, turns: Turns, device: Device, puppet: Puppet, http: aiohttp.ClientSession
+) -> None:
+    async with command(cluster, topic, puppet.url):
+        await device.sees(await turns.send("c", [['"a"\n', None], [DONE]], id="a"), text="a")
+        for size, status in [((1 << 20) - 40, 413), (10, 204)]:
+            step = {"name": "s", "result": "x" * size}
+            assert await post(http, f"{puppet.calls[0]['steps_url']}/end", step) == status
+        puppet.goes_on.set()
+        await until(lambda: device.turns["a"]["ended_at"])
+        assert (device.turns["a"]["status"], len(puppet.calls)) == ("completed", 2)
+
+
+async def test_a_stop_keeps_the_longer_answer_though_the_takeover_was_postponed(
+    cluster: Cluster, topic: str, turns: Turns, device: Device, puppet: Puppet
+) -> None:
+    async with command(cluster, topic, puppet.url):
+        await turns.send("c", [['"A long answer"\n', None], 503, ['"A"\n', None]], id="a")
+        await device.sees("a", text="A long answer")
+    async with command(cluster, topic, puppet.url):
+        await device.sees("a", text="A")
+        await turns.stop("c")
+        assert (await device.sees("a", status="stopped"))["text"] == "A long answer"
+
+
 async def test_the_routes_are_those_of_the_libraries(
     cluster: Cluster, topic: str, turns: Turns, puppet: Puppet, http: aiohttp.ClientSession, spawn: Spawn
 ) -> None:

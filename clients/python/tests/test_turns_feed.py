@@ -373,7 +373,20 @@ async def test_no_checkpoint_hides_a_turn_whose_report_has_failed(
     assert [it["status"] for it in await store.gets(1)] == ["completed"]
 
 
-async def test_no_turn_is_answered_between_a_deletion_s_event_and_the_deletion(
+async def test_a_message_between_a_deletion_s_event_and_the_deletion_begins_the_next_life(
+    turns: Turns, store: Store, gate: Gate, spawn: Spawn
+) -> None:
+    spawn(turns.serve(answer))
+    await turns.send("c", "?")
+    await store.gets(1)
+    gate.before(rb'"type":"deleted","key"', lambda: turns.send("c", "?", id="late"))
+    await gate.turns.delete("c")
+    [late] = [it for it in await store.gets(2) if it["id"] == "late"]
+    [deleted] = await store.gets(1, "deleted")
+    assert late["life"] > deleted["life"] and [it["id"] for it in await turns.read("c")] == ["late"]
+
+
+async def test_a_message_just_before_a_deletion_s_closing_is_reported_and_deleted(
     client: runnel.Client, topic: str, turns: Turns, store: Store, gate: Gate, spawn: Spawn
 ) -> None:
     async def send_late() -> None:
@@ -384,7 +397,7 @@ async def test_no_turn_is_answered_between_a_deletion_s_event_and_the_deletion(
     await turns.send("c", "?")
     await store.gets(1)
     await asyncio.sleep(0.2)
-    gate.before(rb'"type":"deleted"', send_late)
+    gate.before(CLOSING, send_late)
     await gate.turns.delete("c")
     late = (await store.gets(2))[1]
     await until(lambda: is_consumed(client, topic))

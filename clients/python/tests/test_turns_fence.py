@@ -3,8 +3,11 @@
 from __future__ import annotations
 
 import asyncio
+import contextlib
 import functools
+import itertools
 import json
+import time
 from collections.abc import Awaitable, Callable
 from typing import Any
 
@@ -279,3 +282,64 @@ async def test_no_event_has_a_character_that_splits_a_line(
         if json.loads(batch):
             assert len(batch.decode().splitlines()) == 1 and json.loads(batch) == [{"key": "a\u2028b"}]
             break
+
+
+async def test_a_place_from_the_future_keeps_out_no_line_of_a_restored_source(turns: Turns) -> None:
+    def place(source: int, seq: int, days: int) -> str:
+        return f"{source:x}-1-{seq:x}-{int(1000 * (time.time() + days * 86_400)):x}"
+
+    def deleted(name: str, place: str) -> dict[str, object]:
+        return {"type": "deleted", "conversation": name, "place": place}
+
+    gone, late = 2**64 - 1, line("late", "deleted", place=place(2, 1, -1))
+    fast = [line("fast", name, place=place(1, 1, 1)) for name in ("kept", "deleted")]
+    await turns.import_([*fast, deleted("back", place(1, gone, 1))])
+    restored = [
+        line("after", "kept", place=place(2, 2, 0), follows="fast"),
+        line("after", "back", place=place(2, 2, 0)),
+    ]
+    await turns.import_([*restored, deleted("deleted", place(2, gone, 0))])
+    await turns.import_([late])
+    assert [await ids(turns, it) for it in ("kept", "back", "deleted")] == [["fast", "after"], ["after"], []]
+
+
+async def test_a_standby_at_its_limit_of_channels_takes_a_deletion(
+    node: Node,  # noqa: F811
+    clean_loop: None,
+) -> None:
+    async with opened("ops --admin --topic *") as (client, turns):
+        await turns.import_([line(1, place="1-1-1-1")])
+        await client.admin.set_topic("turns", max_channels=1)
+
+        async def is_full() -> bool:
+            sent = client.send(f"other-{next(numbers)}", "{}", topic="turns")
+            return "TOO_MANY_CHANNELS" in repr(await asyncio.gather(sent, return_exceptions=True))
+
+        numbers = itertools.count()
+        await until(is_full)
+        with contextlib.suppress(runnel.Refused):
+            await turns.import_([{"type": "deleted", "conversation": "c", "place": f"1-1-{2**64 - 1:x}-2"}])
+        assert await ids(turns) == []
+
+
+@pytest.mark.xfail(strict=True, reason="a tombstone counts as a channel")
+async def test_a_deletion_frees_a_channel_of_the_standby(
+    client: runnel.Client, topic: str, turns: Turns
+) -> None:
+    await client.admin.set_topic(topic, max_channels=3)
+    for number in range(1_000):
+        await turns.import_([line(1, f"c{number}", place="1-1-1-1")])
+        place = f"1-1-{2**64 - 1:x}-2"
+        await turns.import_([{"type": "deleted", "conversation": f"c{number}", "place": place}])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a tombstone is named as an index is")
+async def test_a_tombstone_outlasts_an_earlier_release_s_erasure(
+    client: runnel.Client, topic: str, turns: Turns
+) -> None:
+    await turns.import_([{"type": "deleted", "conversation": "c", "place": f"1-1-{2**64 - 1:x}-2"}])
+    # `cluster erase` of 38686322 deletes each index that lists no conversation.
+    for name in [it.name async for it in client.channels(topic=topic) if it.name.endswith("/.conversations")]:
+        await client.delete(name, topic=topic, force=True)
+    await turns.import_([line(1, place="1-1-1-1")])
+    assert await ids(turns) == []

@@ -8,7 +8,7 @@ from collections.abc import AsyncIterator
 
 import pytest
 import yarl
-from cluster import Cluster, until
+from cluster import PATIENCE, Cluster, until
 from fastapi import FastAPI
 from test_turns_feed import reaches
 from turns_kit import Device, Spawn, serving
@@ -114,3 +114,37 @@ async def test_the_router_refuses_names_and_bodies_that_would_change(
             async with http.post(url, data=body, headers=headers) as response:
                 assert response.status == status, (name, body)
     assert await turns.read("c") == [] and await turns.read("Müller\ufffd")
+
+
+@pytest.mark.xfail(strict=True, reason="a `usage` record is ignored once the next attempt has started")
+async def test_a_short_suspension_loses_no_usage(
+    client: runnel.Client, topic: str, turns: Turns, spawn: Spawn
+) -> None:
+    is_cleaning_up, has_restarted, has_added = asyncio.Event(), asyncio.Event(), asyncio.Event()
+
+    async def answer(turn: Turn) -> AsyncIterator[str]:
+        if turn.attempt > 1:
+            has_restarted.set()
+            await has_added.wait()
+            return
+        try:
+            yield "word"
+            await asyncio.Event().wait()
+        finally:
+            is_cleaning_up.set()
+            with contextlib.suppress(asyncio.TimeoutError, asyncio.CancelledError):
+                await asyncio.wait_for(has_restarted.wait(), PATIENCE / 2)
+            has_added.set()
+            turn.add_usage(input=100)
+
+    async def has_text() -> bool:
+        return bool((await turns.read("c"))[0]["text"])
+
+    spawn(turns.serve(answer))
+    await turns.send("c", "?")
+    await until(has_text)
+    await client.suspend("c", 3600, topic=topic)
+    await is_cleaning_up.wait()
+    await client.resume("c", topic=topic)
+    await reaches(turns, "completed")
+    assert (await turns.read("c"))[0]["usage"] == {"input": 100}

@@ -7,8 +7,9 @@ import base64
 import contextlib
 import functools
 import json
+import os
 import subprocess
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Sequence
 from pathlib import Path
 from typing import Any
 
@@ -16,13 +17,20 @@ import pytest
 from cluster import PATIENCE, until
 from test_turns_feed import CLOSING, DELETE, EVENT, Store, answer, is_consumed, reaches, store  # noqa: F401
 from test_turns_feed_model import Node, command, node  # noqa: F401
-from turns_kit import Gate, Spawn, background, statuses
+from turns_kit import Device, Gate, Spawn, background, statuses
 
 import runnel
 from runnel.turns import Turns
 
 BOTH = "--topic turns --topic turns.output"
 ALL = f"{BOTH} --topic turns.feed"
+OLD_TURN = {
+    "conversation": "c",
+    "id": "1",
+    "content": "?",
+    "created_at": 1_700_000_000_000,
+    "ended_at": 1_700_000_000_000,
+}
 
 
 def token_with(flags: str, *more: str) -> str:
@@ -232,3 +240,147 @@ async def test_a_folder_s_token_gets_no_answer_of_the_conversation_with_the_fold
                 await client.read("lobby/7", topic="turns.output")
         async with opened(f"owner --read {BOTH} --prefix lobby/ --channel lobby") as (client, _):
             assert (await client.read("lobby/7", topic="turns.output")).messages
+
+
+async def fill(client: runnel.Client, topic: str, channels: Sequence[str], body: str) -> None:
+    async def is_full(channel: str) -> bool:
+        [outcome] = await asyncio.gather(client.send(channel, body, topic=topic), return_exceptions=True)
+        return "TOPIC_FULL" in repr(outcome) or "LIMIT_REACHED" in repr(outcome)
+
+    await asyncio.gather(*(until(functools.partial(is_full, it)) for it in channels))
+
+
+@pytest.mark.parametrize("limit", ["max_unread_messages", "max_unread_bytes", "max_topic_unread_bytes"])
+async def test_a_feed_at_a_limit_refuses_a_removal_before_it_begins(
+    limit: str, client: runnel.Client, topic: str, turns: Turns
+) -> None:
+    await turns.subscribe("billing")
+    await turns.import_([OLD_TURN])
+    limits: dict[str, Any] = {limit: 1}
+    await client.admin.set_topic(f"{topic}.feed", **limits)
+    await fill(client, f"{topic}.feed", [str(it) for it in range(64)], "{}")
+    for removal in (turns.delete("c"), turns.trim("c", 0)):
+        with pytest.raises(runnel.Refused):
+            await removal
+    await turns.send("c", "?")
+    assert await statuses(turns, "c") == ["completed", "queued"]
+
+
+async def test_an_event_that_is_refused_after_the_trial_waits_in_an_outbox(
+    client: runnel.Client,
+    topic: str,
+    turns: Turns,
+    store: Store,  # noqa: F811
+    gate: Gate,
+) -> None:
+    async def refuse_events() -> None:
+        await client.admin.set_topic(f"{topic}.feed", max_message_bytes=10)
+
+        async def refuses(channel: int) -> bool:
+            sent = client.send(str(channel), "x" * 100, topic=f"{topic}.feed")
+            return isinstance((await asyncio.gather(sent, return_exceptions=True))[0], runnel.Refused)
+
+        for channel in range(64):
+            await until(functools.partial(refuses, channel))
+
+    await turns.send("c", "?")
+    gate.before(CLOSING, refuse_events)
+    await gate.turns.delete("c")
+    assert await turns.read("c") == []
+    await client.admin.set_topic(f"{topic}.feed", max_message_bytes=10_000)
+    assert await store.gets(1) and await store.gets(1, "deleted")
+
+
+@pytest.mark.parametrize("limit", ["max_unread_messages", "max_topic_unread_bytes"])
+async def test_a_limit_on_what_is_unread_refuses_no_deletion(
+    limit: str, client: runnel.Client, topic: str, turns: Turns
+) -> None:
+    await turns.subscribe("billing")
+    limits: dict[str, Any] = {limit: 5}
+    await client.admin.set_topic(topic, **limits)
+    await fill(client, topic, ["c"], "{}")
+    await turns.delete("c")
+    assert not (await client.inspect("c", topic=topic)).exists
+
+
+@pytest.mark.parametrize(
+    "owner",
+    [
+        "topic",
+        pytest.param("token", marks=pytest.mark.xfail(strict=True, reason="its events count against it too")),
+    ],
+)
+async def test_a_subject_far_over_a_quota_deletes_beside_a_feed(
+    owner: str,
+    node: Node,  # noqa: F811
+    clean_loop: None,
+) -> None:
+    def quota(size: str) -> str:
+        if owner == "topic":
+            command("topic", "set", "turns", "--quota-stored-bytes", size)
+        return f"tenant --admin {ALL}" + f" --quota-stored-bytes {size}" * (owner == "token")
+
+    async with opened("ops --admin --topic *") as (_, turns):
+        await turns.subscribe("billing")
+        async with opened(quota("10MiB")) as (_, tenant):
+            await tenant.send("c", os.urandom(100_000).hex())
+        async with opened(quota("10KiB")) as (client, _):
+
+            async def is_refused() -> bool:
+                sent = client.send("other", "x", topic="turns", timeout=2)
+                return "QUOTA_EXCEEDED" in repr(await asyncio.gather(sent, return_exceptions=True))
+
+            await until(is_refused)
+        patience = PATIENCE if owner == "topic" else 2
+        async with runnel.Client(token=token_with(quota("10KiB")), timeout=patience) as client:
+            await Turns(client, "turns").delete("c")
+        assert await turns.read("c") == []
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a committed trim counts as reported")
+async def test_a_trim_has_its_event_though_an_earlier_server_commits_it(
+    client: runnel.Client,
+    topic: str,
+    turns: Turns,
+    store: Store,  # noqa: F811
+    gate: Gate,
+) -> None:
+    await turns.import_([OLD_TURN])
+    await dies_at(gate, rb'"type":"trimmed"', gate.turns.trim("c", 0))
+    # A server of 38686322 does only this with a trim's record.
+    async with await client.attach("c", topic=topic) as consumer:
+        await consumer.commit(await consumer.next())
+    await turns.trim("c", 0)
+    await until(lambda: is_consumed(client, topic))
+    assert store.of_type("trimmed")
+
+
+async def test_a_watcher_looks_for_a_closed_conversation_s_deletion_before_its_next_heartbeat(
+    turns: Turns,
+    store: Store,  # noqa: F811
+    gate: Gate,
+    device: Device,
+) -> None:
+    """A heartbeat comes first only if the machine stalls, so the test has several tries."""
+
+    async def is_prompt() -> bool:
+        await device.sees(await turns.send("c", "?"))
+        gate.before(EVENT, lambda: asyncio.sleep(0.1))
+        seen = len(device.events)
+        await gate.turns.delete("c")
+        await until(lambda: not device.turns)
+        return device.events[seen]["type"] == "snapshot"
+
+    await until(is_prompt)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a deletion forgets its messages' ids")
+async def test_a_woken_server_s_message_revives_no_deleted_conversation(turns: Turns, gate: Gate) -> None:
+    async def repeat_elsewhere_and_delete() -> None:
+        await turns.send("c", "secret", id="a")
+        await turns.delete("c")
+
+    gate.before(rb"secret", repeat_elsewhere_and_delete)
+    with contextlib.suppress(runnel.Refused):
+        await gate.turns.send("c", "secret", id="a")
+    assert await turns.read("c") == []

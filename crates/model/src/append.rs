@@ -39,7 +39,8 @@ const IS_AFTER_FORMAT_7: u16 = 256;
 
 /// More than a stop takes with the longest id and key.
 const STEERING_BYTES: usize = 4 << 10;
-const STEERING_STARTS: [&[u8]; 3] = [br#"{"type":"stop","#, br#"{"type":"skip","#, br#"{"type":"reply","#];
+const STEERING_STARTS: [&[u8]; 4] =
+    [br#"{"type":"stop","#, br#"{"type":"skip","#, br#"{"type":"reply","#, br#"{"type":"deleted","#];
 
 fn steers_turn(append: &wire::Append) -> bool {
     let is_steering = |send: &wire::Send| {
@@ -63,7 +64,7 @@ pub struct Append<'a> {
     pub expected_generation: Option<u64>,
     /// What else it does, and to which group.
     pub effects: Option<(GroupId, wire::Effects)>,
-    /// Whether it has only stops and small replies, without which a full conversation might never drain. It is logged,
+    /// Whether it has only stops, deletions and small replies, without which a full conversation might never drain. It is logged,
     /// and not worked out when it is applied, so that an entry of an earlier release keeps its outcome.
     pub steers_turn: bool,
     /// Whether it may use [the reserve](crate::channel::Record::has_reserve) behind the headroom. Earlier entries may not.

@@ -233,7 +233,7 @@ impl Record {
 
     /// Whether the topic's limits let the channel have so many messages more.
     #[inline(always)]
-    pub(super) fn check_room(&self, topic: &Topic, count: u64) -> Result<(), Code> {
+    pub fn check_room(&self, topic: &Topic, count: u64) -> Result<(), Code> {
         let room = self.room(topic);
         if count > room.messages || room.bytes == 0 || room.is_exceeded {
             Err(Code::LimitReached)

@@ -90,7 +90,13 @@ async fn end(
     headers: HeaderMap,
     body: Body,
 ) -> Result<StatusCode, Problem> {
-    steps.take(&secret, read_object(&headers, body).await.map(|it| Fields::of("end_step", it))).await
+    let step = read_object(&headers, body).await.map(|it| Fields::of("end_step", it));
+    let status = steps.take(&secret, step).await?;
+    // Another attempt would begin with one more result, so it is no mere repeat.
+    if let Some(permitted) = steps.attempts_by_secret.lock().get_mut(&*secret) {
+        permitted.lasting_refusal = None;
+    }
+    Ok(status)
 }
 
 impl Permit<'_> {

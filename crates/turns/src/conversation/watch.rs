@@ -14,6 +14,7 @@ use serde::Deserialize;
 
 use super::view::Cursor;
 use super::{Conversation, GONE, Shared, Want};
+use crate::feed::deletion;
 use crate::io::{Event, Tail, refused, unless};
 use crate::json::{Fields, Object};
 use crate::request::Control;
@@ -244,23 +245,24 @@ impl Watcher {
         let (mut records, mut output, mut inspection) = (None, None, None);
         let mut silence = io.sleep(HEARTBEAT);
         // A follow does not wait at the end of a closed channel, so a watcher polls for its deletion.
-        let mut is_closed = false;
+        let (mut reopening, mut pause) = (None, deletion::POLL);
         while !self.is_over() {
             let conversation = &self.conversation;
-            if records.is_none() && !is_closed {
+            if records.is_none() && reopening.is_none() {
                 records = Some(conversation.tail());
             }
             output.take_if(|(epoch, _)| conversation.transcript.output != Some(*epoch));
             output = output.or_else(|| conversation.tail_output());
             let (info, chunks, page, is_silent) = poll_fn(|cx| {
                 let is_silent = silence.poll_unpin(cx).is_ready();
+                let reopens = poll_slot(&mut reopening, cx).is_some();
                 match (
                     poll_slot(&mut inspection, cx),
                     poll_tail(output.as_mut().map(|(_, tail)| tail), cx),
                     poll_tail(records.as_mut(), cx),
                     is_silent,
                 ) {
-                    (None, None, None, false) => Poll::Pending,
+                    (None, None, None, false) if !reopens => Poll::Pending,
                     news => Poll::Ready(news),
                 }
             })
@@ -273,14 +275,15 @@ impl Watcher {
                 self.take_chunks(chunks)?;
             }
             if let Some(page) = page.transpose()? {
-                is_closed = page.is_finished();
-                records.take_if(|_| is_closed);
+                if page.is_finished() {
+                    (records, reopening) = (None, Some(io.sleep(pause).boxed()));
+                    pause = HEARTBEAT.min(2 * pause);
+                }
                 if !self.take_records(&page, &mut output).await? {
                     return Ok(());
                 }
             }
             if is_silent {
-                is_closed = false;
                 if inspection.is_none() && self.conversation.due().is_some() {
                     inspection = Some(io.inspect(self.conversation.channel()));
                 }

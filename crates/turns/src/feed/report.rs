@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use runnel_client_core::{Channel, Operation, Outcome};
+use runnel_client_core::{Channel, Failure, Operation, Outcome};
 use runnel_proto::limits::MAX_REMOVAL_BYTES;
 use runnel_proto::wire::{Append, Send};
 use runnel_proto::{Code, Position};
@@ -23,8 +23,6 @@ pub(super) const EVENTS_AT_ONCE: usize = 64;
 /// long: first for its outbox, and then so many times for another of the feed's.
 pub(super) const PATIENCE: Duration = Duration::from_secs(1);
 const DETOURS: u64 = 3;
-/// About the size of an event.
-const TRIAL_BYTES: usize = 400;
 
 /// A feed that is on.
 #[derive(Clone)]
@@ -58,7 +56,8 @@ impl Feed {
 
     /// Is refused as this conversation's events would be, and stores nothing.
     pub async fn prove(&self, name: &str) -> Outcome<()> {
-        let messages = vec![Send { body: vec![b' '; TRIAL_BYTES].into(), headers: Vec::new() }];
+        let longest = event("trimmed", &format!("{:032x}", 0), name, Position::new(u64::MAX, u64::MAX));
+        let messages = vec![Send { body: vec![b' '; longest.finish().len()].into(), headers: Vec::new() }];
         self.append(home_of(name), Append { messages, expected_life: u64::MAX, ..Append::default() }).await
     }
 
@@ -99,7 +98,8 @@ impl Feed {
         Channel::new((number % u64::from(CHANNELS)).to_string()).in_topic(name_of(&self.topic))
     }
 
-    /// Only a worker uses an outbox. Whoever trims or deletes has a caller to refuse, and may end at once.
+    /// A worker prefers an outbox to a wait. A remover may end at once, so it uses one only if the feed refuses what
+    /// its trial has not shown, since the removal can't be taken back.
     async fn store_or_keep(&self, home: u64, messages: Vec<Send>) -> Outcome<()> {
         let (io, append) = (&self.topic.io, Append { messages: messages.clone(), ..Append::default() });
         let is_done = self.is_of_worker
@@ -109,7 +109,15 @@ impl Feed {
                 .await
                 .is_ok()
                 || outbox::put(&self.topic, home, messages.clone()).await.is_ok());
-        if is_done { Ok(()) } else { self.store(home, messages).await }
+        if is_done {
+            return Ok(());
+        }
+        match self.store(home, messages.clone()).await {
+            Err(refusal @ Failure::Refused(_)) if !self.is_of_worker && !self.removes.is_empty() => {
+                outbox::put(&self.topic, home, messages).await.map_err(|_| refusal)
+            }
+            outcome => outcome,
+        }
     }
 
     pub(super) async fn store(&self, home: u64, messages: Vec<Send>) -> Outcome<()> {

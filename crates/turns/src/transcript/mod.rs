@@ -483,7 +483,8 @@ impl Transcript {
         let turn = self.record_answer(seq, record);
         (turn.status, turn.resumed, turn.error) = (status, record.get("resumed"), record.get("error"));
         (turn.until, turn.wait) = (record.get("until"), record.get("wait"));
-        turn.cut_off = None;
+        // An attempt that is postponed before it has written anything has withdrawn nothing.
+        turn.cut_off.take_if(|earlier| status != Status::Postponed || *earlier != turn.answer);
         turn.is_time_of_day = record.is_true("time_of_day");
         (turn.since, turn.paused_at) = (record.get("since").unwrap_or(Since::at(time)), time);
         match turn.halt {

@@ -2,6 +2,9 @@
 
 use serde::{Deserialize, Serialize};
 
+/// Two clusters' times may differ by so many milliseconds without either being false.
+const CLOCK_TOLERANCE: u64 = 10_000;
+
 /// The state of a conversation in which a follower has read it.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(try_from = "String", into = "String")]
@@ -27,6 +30,14 @@ impl Place {
         } else {
             self != other && self.life <= other.life && self.time <= other.time
         }
+    }
+
+    /// A stored place as it compares with a line's, at the standby's time `now`. Only a restore brings a source back from
+    /// a time that has yet to come, and that makes it another source. So such a place is before that source's lines.
+    pub fn beside(self, line: Place, now: u64) -> Place {
+        let latest = now.saturating_add(CLOCK_TOLERANCE);
+        let is_undone = self.source != line.source && line.time <= latest && latest < self.time;
+        if is_undone { Place { time: 0, ..self } } else { self }
     }
 
     pub fn is_of_another_life(self, other: Place) -> bool {

@@ -112,7 +112,7 @@ pub struct Turn {
     pub answer: Answer,
     /// How much of the answer is in the conversation's own records. The rest is only in an output.
     pub recorded: Mark,
-    /// The longest answer that a takeover has cut off since the turn last paused.
+    /// The longest answer that a takeover has cut off since the turn last waited, or was postponed with another answer.
     pub cut_off: Option<Answer>,
     pub attempt: u32,
     /// For each count of failures at which it has run as a suspect, how often another turn shared its server.

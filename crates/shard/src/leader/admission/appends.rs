@@ -175,7 +175,29 @@ fn target_of<'c>(
     if let Some(through) = append.effects.and_then(|effects| effects.trim_through) {
         check_trim(key, through, cx)?;
     }
+    if is_removal && append.expected_life == u64::MAX {
+        check_trial(key, cx)?;
+    }
     Ok(Target { key, group })
+}
+
+/// Refuses a removal's trial as the topic's limits would refuse its event. The log judges a condition before any limit.
+fn check_trial(key: Key, cx: &mut LeaderContext) -> Result<(), Error> {
+    let is_limited = |it: &Topic| {
+        it.max_channels | it.max_topic_unread_bytes | it.max_unread_messages | it.max_unread_bytes != 0
+    };
+    if !cx.state.summary.eras(key.topic).is_some_and(|eras| is_limited(eras.topic())) {
+        return Ok(());
+    }
+    // Pinning has the record loaded for the client's next try.
+    let (time, slot) = (cx.time(), cx.state.table.pin(key));
+    let record = cx.state.table.is_loaded(slot).then(|| cx.state.record(slot));
+    cx.state.table.unpin(slot);
+    let why = "the channel's record is being loaded; send the append again";
+    let record = record.ok_or_else(|| Error::new(Code::Overloaded, why))?;
+    let eras = cx.state.summary.eras(key.topic).ok_or(Code::UnknownTopic)?;
+    eras.stats.admit(eras.topic(), !record.is_in_use(), true, time)?;
+    Ok(record.check_room(eras.topic(), 1)?)
 }
 
 /// Refuses a trim whose erasure would depend on the bucket. See [`runnel_model::cold`].

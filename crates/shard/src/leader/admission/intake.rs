@@ -161,7 +161,12 @@ pub fn take_share(
         subject: SubjectId(payer.subject),
         topic: TopicId(topic.id),
         of_token: with_trim_headroom(payer.quota.unwrap_or_default(), call, topic, is_removal),
-        of_topic: with_trim_headroom(topic.quota(), call, topic, is_removal),
+        of_topic: match with_trim_headroom(topic.quota(), call, topic, is_removal) {
+            quota if is_removal && quota.stored_bytes != 0 && closes_what_it_removes(call) => {
+                wire::Quota { stored_bytes: u64::MAX, ..quota }
+            }
+            quota => quota,
+        },
         share: cx.voters.subject_share.saturating_add(if is_removal { MAX_TRIM_HEADROOM } else { 0 }),
     };
     let spend = if payer.skips_rates { Spend { messages: 0, bytes: 0, ..spend } } else { spend };
@@ -179,6 +184,14 @@ pub fn take_share(
     }
     cx.local.counters.shed += u64::from(is_for_share);
     Err(error)
+}
+
+/// A channel is closed only once, and none is created so. Such an append therefore needs no bound on what is stored.
+fn closes_what_it_removes(call: &Call) -> bool {
+    let Some(call::Kind::Append(append)) = &call.kind else { return false };
+    append.removes == call.channel
+        && append.mode() == wire::append::Mode::Existing
+        && append.form.as_ref().is_some_and(|form| form.closed)
 }
 
 /// Turns free room only by appending a record, so a subject that has reached its quota needs some more for that.

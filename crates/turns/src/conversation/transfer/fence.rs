@@ -67,6 +67,7 @@ async fn read(topic: &Topic, name: &str) -> Outcome<Tombstone> {
 pub async fn bury(topic: &Topic, name: &str, place: Place) -> Outcome<()> {
     loop {
         let Tombstone { place: present, end, generation } = read(topic, name).await?;
+        let present = present.map(|it| it.beside(place, topic.io.time()));
         if present.is_some_and(|present| place == present || place.is_before(present)) {
             return Ok(());
         }
@@ -91,6 +92,6 @@ impl Conversation {
             None => read(&self.topic, &self.name).await?.place,
             own => own,
         };
-        Ok(latest.is_some_and(|latest| place.is_before(latest)))
+        Ok(latest.is_some_and(|latest| place.is_before(latest.beside(place, self.topic.io.time()))))
     }
 }

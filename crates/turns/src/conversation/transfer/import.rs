@@ -403,6 +403,7 @@ impl Run {
         let conversation = &self.conversation;
         let Conversation { topic, name, transcript, .. } = conversation;
         let places = transcript.summary.place.zip(self.place);
+        let places = places.map(|(stored, own)| (stored.beside(own, topic.io.time()), own));
         let is_replaced = places.is_some_and(|(stored, own)| stored.is_of_another_life(own));
         let mut turns = transcript.turns.values();
         let kept = turns.clone().find(|turn| !is_replaced && Some((&*turn.id, turn.created_at)) == oldest);
@@ -435,8 +436,14 @@ impl Run {
             self.counts.removed += usize::from(trimmed.turns > 0);
             return Ok(trimmed.turns == 0);
         } else if let Some(place) = self.place.filter(|_| !*is_buried) {
-            fence::bury(topic, name, place).await?;
-            *is_buried = true;
+            match fence::bury(topic, name, place).await {
+                // This makes room for the tombstone, after which the conversation is looked for again.
+                Err(failure) if failure.code() == Code::TooManyChannels && transcript.position.life != 0 => {
+                    removal::delete_conversation(topic, name, Some(transcript.position)).await?;
+                    (self.listing, self.counts.removed) = (None, self.counts.removed + 1);
+                }
+                outcome => *is_buried = outcome.map(|()| true)?,
+            }
         } else {
             if transcript.position.life != 0 {
                 removal::delete_conversation(topic, name, Some(transcript.position)).await?;
