@@ -369,7 +369,7 @@ async def test_a_watcher_looks_for_a_closed_conversation_s_deletion_before_its_n
         seen = len(device.events)
         await gate.turns.delete("c")
         await until(lambda: not device.turns)
-        return device.events[seen]["type"] == "snapshot"
+        return bool(device.events[seen]["type"] == "snapshot")
 
     await until(is_prompt)
 
