@@ -292,21 +292,46 @@ test("a refused message that outlasts a reload is still an error", async (t) => 
 
 test("a message that has failed stays in its place until it is sent again", async (t) => {
   const { stage } = await setUp(t);
-  const chat = await stage.tab("c");
+  const items = new Map<string, string>();
+  const storage = { getItem: (key: string) => items.get(key) ?? null, setItem: items.set.bind(items) };
+  const first = await stage.tab("c", { storage });
   stage.mayRead = false;
-  await chat.sendMessage({ text: "One" }, { body: { n: 1 } });
-  await chat.sendMessage({ text: "Two" });
+  await first.sendMessage({ text: "One" }, { body: { n: 1 } });
+  await first.sendMessage({ text: "Two" });
   stage.mayRead = true;
-  await chat.regenerate();
-  await chat.sendMessage({ text: "Three" });
-  const stored = ["user: Two", "assistant: Re Two", "user: Three", "assistant: Re Three"];
-  await shows(chat, "ready", "user: One", ...stored);
+  await first.regenerate();
+  await first.regenerate();
+  await shows(first, "ready", "user: One", "user: Two", "assistant: Re Two");
+  await first.dispose();
+  const chat = await stage.tab("c", { storage });
+  await shows(chat, "error", "user: One", "user: Two", "assistant: Re Two");
   await chat.regenerate({ messageId: chat.conversation!.pending[0]!.id });
-  await shows(chat, "ready", ...stored, "user: One", "assistant: Re One");
+  await shows(chat, "ready", "user: Two", "assistant: Re Two", "user: One", "assistant: Re One");
   deepEqual(
     (await stage.turns.read("c")).map(({ content }) => content),
-    ["Two", "Three", { message: "One", body: { n: 1 } }],
+    ["Two", "Two", { message: "One", body: { n: 1 } }],
   );
+});
+
+test("an edit that is sent again stops the turns that it replaces", async (t) => {
+  const { stage } = await setUp(t, { Hang: () => ["Half", NEVER] });
+  const chat = await stage.tab("c");
+  await chat.sendMessage({ text: "One" });
+  stage.mayRead = false;
+  await chat.sendMessage({ text: "Edit", messageId: chat.messages[0]!.id });
+  stage.mayRead = true;
+  void chat.sendMessage({ text: "Hang" });
+  await shows(
+    chat,
+    "streaming",
+    "user: One",
+    "assistant: Re One",
+    "user: Edit",
+    "user: Hang",
+    "assistant: Half",
+  );
+  void chat.regenerate({ messageId: chat.conversation!.pending[0]!.id });
+  await shows(chat, "ready", "user: Edit", "assistant: Re Edit");
 });
 
 test("an approval that has not left the page yields to a denial, a stop and a new message", async (t) => {

@@ -212,9 +212,18 @@ function expectStopped({ world, turn, message }: Seen, wanted: Alone, fault: Fau
   const points = wanted.world.points;
   deepEqual([turn.status, world.points], ["stopped", points.slice(0, points.indexOf(fault.at) + 1)]);
   const told = world.history.flatMap(({ role, content }) => (role === "tool" ? content : []));
+  // A provider's own call may have run whenever it has been seen.
+  if (message.parts.some((it) => isToolUIPart(it) && it.providerExecuted)) {
+    ok(JSON.stringify(world.history).includes("web"));
+    ok(
+      !message.parts.some(
+        (it) => isToolUIPart(it) && it.providerExecuted && /not made/.test(`${it.errorText}`),
+      ),
+    );
+  }
   const shown = message.parts
     .filter(isToolUIPart)
-    .filter(({ errorText }) => errorText !== "The call was not made.");
+    .filter((it) => !it.providerExecuted && it.errorText !== "The call was not made.");
   for (const results of [told, shown]) {
     ok(results.length >= world.effects.length, JSON.stringify(results));
     const cut = results.filter((it) => JSON.stringify(it).includes(CUT_SHORT));

@@ -168,6 +168,20 @@ export const PROGRAMS: Record<string, Program> = {
     }),
   }),
   "`stopWhen` ends at a call": paying(payment, { stopWhen: hasToolCall("pay") }),
+  "`stopWhen` knows an error's class": {
+    responses: [[call("a", "reserve")], [call("b")], say("Done.")],
+    options: (acting) => ({
+      tools: {
+        ...plainTools(acting),
+        reserve: tool({
+          inputSchema: ANY,
+          execute: acting(() => Promise.reject(new RangeError("Sold out."))),
+        }),
+      },
+      stopWhen: ({ steps }) =>
+        steps.at(-1)!.content.some((it) => it.type === "tool-error" && !(it.error instanceof RangeError)),
+    }),
+  },
   "a repair and a policy's denial": {
     responses: [[call("a", "wipe"), call("b", "pay", 7)], say("Done.")],
     options: (acting) => ({
@@ -178,7 +192,7 @@ export const PROGRAMS: Record<string, Program> = {
   },
   "reasoning before a call": {
     responses: [
-      [...say("Hmm.", "reasoning"), call("a")],
+      [...say("Hmm.", "reasoning"), ...say("Let me see."), call("a")],
       [...say("So.", "reasoning"), ...say("Done.")],
     ],
     options: (acting) => ({ tools: plainTools(acting) }),
@@ -189,7 +203,7 @@ export const PROGRAMS: Record<string, Program> = {
         ...say("Hmm.", "reasoning", signed("r")),
         call("w", "web", {}, { providerExecuted: true, dynamic: true }),
         { type: "tool-result", toolCallId: "w", toolName: "web", result: "a page", dynamic: true },
-        ...say("Found. "),
+        ...say("Found."),
         call("a", "pay", {}, signed("c")),
       ],
       [

@@ -659,6 +659,20 @@ test("an output that does not fit its schema fails its turn, and is in no later 
   );
 });
 
+test("an output that is cut off fails its turn too", async (t) => {
+  const stage = await Stage.open(t, cluster.servers, () => []);
+  const finish = {
+    type: "finish",
+    finishReason: { unified: "length" },
+    usage: { inputTokens: {}, outputTokens: {} },
+  };
+  const stream = convertArrayToReadableStream([...say('{"n": '), finish as Chunk]);
+  const [model, output] = [new MockLanguageModelV4({ doStream: { stream } }), Output.object({ schema: ANY })];
+  await stage.serve((turn) => run(turn, { model, output }));
+  await stage.turns.send("c", "Go");
+  await stage.reaches("c", "failed");
+});
+
 test("options may be inherited, and two runs of a turn give their calls different keys", async (t) => {
   const stage = await Stage.open(t, cluster.servers, (it) =>
     isAfterTools(it) ? ["Done."] : [{ call: "pay" }],
@@ -761,3 +775,59 @@ test("a policy that judges otherwise after a kill does not hide the call that it
     deepEqual(resultsIn(stage.prompts.at(-1)!), [told]);
   }
 });
+
+class Card {
+  number = "secret";
+}
+
+test("a kill lets no instance of a class past the transform that knows it", async (t) => {
+  const stage = await Stage.open(t, cluster.servers, (it) =>
+    isAfterTools(it) ? ["Fine."] : [{ call: "look" }],
+  );
+  const tools = { look: noting([], "look", { execute: () => new Card() }) };
+  let isHeld = false;
+  const experimental_transform = () =>
+    new TransformStream({
+      async transform(it, next) {
+        if (it.type === "tool-result" && !isHeld) await ((isHeld = true), NEVER);
+        next.enqueue(it.output instanceof Card ? { ...it, output: "masked" } : it);
+      },
+    });
+  const serve = () => stage.serve((turn) => run(turn, { model: stage.model, tools, experimental_transform }));
+  const first = await serve();
+  await stage.turns.send("c", "Go");
+  await until(() => isHeld);
+  await first.kill();
+  await serve();
+  await stage.reaches("c", "completed");
+  deepEqual(resultsIn(stage.prompts.at(-1)!), ["masked"]);
+});
+
+test(
+  "hooks get an instance of a class as such after an approval",
+  { todo: "it is a known issue" },
+  async (t) => {
+    const stage = await Stage.open(
+      t,
+      cluster.servers,
+      (it) => [[{ call: "look" }], [{ call: "pay" }], ["Fine."]][resultsIn(it).length]!,
+    );
+    const tools = {
+      look: noting([], "look", { execute: () => new Card() }),
+      pay: noting([], "pay", { needsApproval: true }),
+    };
+    const seen = new Set<boolean>();
+    await stage.serve((turn) =>
+      run(turn, {
+        model: stage.model,
+        tools,
+        prepareStep: ({ steps }) =>
+          void (steps.length && seen.add(steps[0]!.toolResults[0]!.output instanceof Card)),
+      }),
+    );
+    await stage.turns.send("c", "Go");
+    await replyTo(stage, true);
+    await stage.reaches("c", "completed");
+    deepEqual([...seen], [true]);
+  },
+);

@@ -76,12 +76,19 @@ export class Calls {
   /** What a tool has thrown to end the attempt. */
   #halt: Fail | Postpone | undefined;
 
+  #hasInexact = false;
+
   constructor(
     private readonly turn: Turn,
     private readonly run: string,
     private readonly waiting: { timeout?: number },
     private readonly hasTransform: boolean,
   ) {}
+
+  /** Whether a tool has given a value or an error that a later attempt would get in another form. */
+  get hasInexact(): boolean {
+    return this.#hasInexact;
+  }
 
   /** Takes note of the calls so far of a response that is not stored yet. */
   expect(ids: readonly string[]): void {
@@ -160,7 +167,7 @@ export class Calls {
           ),
         );
       own.toModelOutput = ({ toolCallId: id, input, output }) =>
-        this.#forModel(id, () => this.#made({ toolCallId: id, input, output }, tool));
+        this.#forModel(id, () => success(tool, id, input, output));
     }
     return delegate<Caller>(tool, own);
   }
@@ -179,6 +186,10 @@ export class Calls {
     let live: { output: unknown } | { error: unknown } | undefined;
     // `toolCallConcurrency` may have kept this call in a queue.
     if (this.#halt) throw this.#halt;
+    // A transform might not recognise the stored copy, and let it pass. So such a call counts as cut short.
+    const effect = this.turn.steps.get(this.#nameOf("effect", id)) as Outcome | undefined;
+    this.#hasInexact ||= effect?.isInexact === true;
+    if (effect?.isInexact && !this.#has("tool", id)) return this.#repeat(signal, call);
     const outcome = await this.#settle(hasEffect ? "effect" : "tool", id, async () => {
       if (this.#hasChanged(id, name, input)) return denial(CHANGED);
       // A policy that is a function may judge otherwise once the call has had its effect, as if its server dies now.
@@ -201,19 +212,21 @@ export class Calls {
       }
       return success(hasEffect ? UNRENDERED : tool, id, input, live.output);
     });
+    this.#hasInexact ||= outcome.isInexact === true;
     if (!live) return replay(outcome);
     if ("error" in live) throw live.error;
     return live.output;
   }
 
-  /** The outcome of a result that has come out of the transforms, or that no `execute` has given. */
-  async #made(
-    { toolCallId: id, input, output }: { toolCallId: string; input: unknown; output: unknown },
-    tool: Tool | undefined,
-  ): Promise<Outcome> {
-    const effect = this.turn.steps.get(this.#nameOf("effect", id)) as Outcome | undefined;
-    const isLost = effect?.isOutputLost && effect.exact === undefined && output === null;
-    return isLost ? failure(CUT_SHORT) : success(tool, id, input, output);
+  /** Makes a call again whose effect is stored. Its result is stored only as its outcome. */
+  async #repeat(signal: AbortSignal, call: () => unknown): Promise<unknown> {
+    signal.throwIfAborted();
+    try {
+      return await call();
+    } catch (error) {
+      if (error instanceof Postpone || error instanceof Fail) this.#halt = error;
+      throw error;
+    }
   }
 
   async #forModel(id: string, make: () => Outcome | Promise<Outcome>): Promise<ToolResultPart["output"]> {
@@ -234,7 +247,9 @@ export class Calls {
   /** The outcome of a call that the SDK has ended, as it does by itself if the input is invalid. */
   ended(ending: Ending, tool: Tool | undefined): Promise<Outcome> {
     return this.#conclude("tool", ending.toolCallId, () =>
-      ending.type === "tool-error" ? failure(ending.error) : this.#made(ending, tool),
+      ending.type === "tool-error"
+        ? failure(ending.error)
+        : success(tool, ending.toolCallId, ending.input, ending.output),
     );
   }
 

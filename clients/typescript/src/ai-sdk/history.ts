@@ -27,6 +27,7 @@ import { fileOf, textOf } from "./prompt-parts.js";
 type Item = Exclude<AssistantContent, string>[number];
 type Output = ToolResultPart["output"];
 
+const CUT: Output = { type: "error-text", value: CUT_SHORT };
 const UNSEEN_CALL = "[A call of a tool was cut short, and may have had its effect.]";
 
 /** The parts of one response of the model, and the SDK's content of it if that was stored. */
@@ -56,7 +57,7 @@ function isProvidersOwn(item: Item): boolean {
 export function answerOf(turn: TurnState): ModelMessage[] {
   const [results, cut] = [resultsByCall(turn.parts), cutCallsOf(turn)];
   const outputs = new Map<CallPart, Output>([...results].map(([call, result]) => [call, outputOf(result)]));
-  for (const call of cut.calls) outputs.set(call, { type: "error-text", value: CUT_SHORT });
+  for (const call of cut.calls) outputs.set(call, CUT);
   const messages = responsesIn(turn.parts).flatMap((response) => messagesOf(turn, response, outputs));
   return cut.hasUnseen ? [...messages, { role: "assistant", content: [textOf(UNSEEN_CALL)] }] : messages;
 }
@@ -67,9 +68,17 @@ function responsesIn(parts: readonly Part[]): Response[] {
   for (const part of parts) {
     const last = responses.at(-1);
     if (part.type === OWN_RESPONSE && last && Array.isArray(part.result)) last.own ??= part.result;
-    if (part.type === FINISH && part.rejected === true && !last?.parts.some(isCall)) responses.pop();
-    if (["tool_result", OWN_RESPONSE, FINISH].includes(part.type) || part.break === true) {
+    if (
+      part.type === FINISH &&
+      part.rejected === true &&
+      last?.parts.every((it) => !isCall(it) || it.provider_executed)
+    )
+      last.parts = last.parts.filter(isCall);
+    if (["tool_result", OWN_RESPONSE, FINISH].includes(part.type)) {
       isOver = true;
+    } else if (part.break === true) {
+      // It comes before a response's first text, and so after its reasoning.
+      isOver ||= !!last?.parts.some(({ type }) => type === "text");
     } else if (isCall(part) || ["text", "reasoning", "file", "media"].includes(part.type)) {
       if (isOver) responses.push({ parts: [] });
       responses.at(-1)!.parts.push(part);
@@ -95,7 +104,15 @@ function messagesOf(turn: TurnState, response: Response, outputs: Map<CallPart, 
     )[0]!;
     const output = outputs.get(call);
     // A provider's own call has its result in the SDK's content.
-    if (output && own && call.provider_executed && output.type !== "execution-denied") said.push(item);
+    if (output && own && output !== CUT && call.provider_executed && output.type !== "execution-denied")
+      said.push(item);
+    else if (
+      output &&
+      call.provider_executed &&
+      output.type !== "execution-denied" &&
+      (output === CUT || turn.status !== "completed")
+    )
+      said.push(textOf(`[The tool ${JSON.stringify(call.name)} was called, and may have had its effect.]`));
     if (!output || call.provider_executed) continue;
     // Some models reuse their ids, and others want 9 characters. A provider that has marked a call may know its id.
     const place = `${turn.id}/${turn.parts.indexOf(call)}`;

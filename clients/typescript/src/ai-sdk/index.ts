@@ -165,13 +165,14 @@ class Run {
   /** Says why the answer has ended, unless it is whole. An `output` that does not fit its schema fails the turn. */
   async *#finish(result: ReturnType<typeof streamText>): AsyncGenerator<Part, void> {
     const reason = await result.finishReason;
-    if (reason !== "stop") return yield { type: FINISH, reason };
+
     try {
-      if (this.#options.output) await result.output;
+      if (this.#options.output && reason !== "tool-calls") await result.output;
     } catch (error) {
-      yield { type: FINISH, reason: "error", rejected: true };
+      yield { type: FINISH, reason: reason === "stop" ? "error" : reason, rejected: true };
       throw error;
     }
+    if (reason !== "stop") yield { type: FINISH, reason };
   }
 
   #start(round: Round, abortSignal: AbortSignal): ReturnType<typeof streamText> {
@@ -188,7 +189,7 @@ class Run {
             timeout: options.timeout,
             toolApproval: options.toolApproval,
           }),
-        stopWhen,
+        stopWhen: [stopWhen].flat().map((it, index) => this.#responses.steppedCondition(it, index)),
         repairToolCall: repair && calls.steppedRepair(repair.bind(options)),
         abortSignal,
         // The stream has the error too.

@@ -15,8 +15,8 @@ export interface Outcome {
   forModel: ToolResultPart["output"];
   /** What the tool has returned, if its `toModelOutput` has made something else of that. */
   output?: unknown;
-  /** Marks an `output` that is null only because JSON or a step could not hold it. */
-  isOutputLost?: true;
+  /** Marks an output or an error that `replay` cannot give as it was, such as an instance of a class. */
+  isInexact?: true;
   /** The output in V8's form and base64, if it has dates, maps or the like, which JSON would change. */
   exact?: string;
   /** The `Error` that the tool has thrown. */
@@ -35,7 +35,7 @@ export async function success(
   if (!made) return withExact({ forModel: { type: "json", value: jsonOf(output) } }, output);
   const forModel = made.type === "content" ? { ...made, value: made.value.map(storable) } : made;
   const whole = orNothing(() => ({ forModel, output: jsonOf(output) }));
-  return withExact(whole && fits(whole) ? whole : { forModel, output: null, isOutputLost: true }, output);
+  return withExact(whole && fits(whole) ? whole : { forModel, output: null }, output);
 }
 
 export function failure(error: unknown): Outcome {
@@ -43,6 +43,7 @@ export function failure(error: unknown): Outcome {
   return {
     forModel: { type: "error-text", value: (text ?? "unknown error").toWellFormed() },
     ...(error instanceof Error && { error: { name: error.name, message: error.message } }),
+    ...(typeof error !== "string" && { isInexact: true }),
   };
 }
 
@@ -82,9 +83,9 @@ function jsonOf(value: unknown): JSONValue {
 function withExact(outcome: Outcome, output: unknown): Outcome {
   if (isDeepStrictEqual(shownOf(outcome), output)) return outcome;
   const bytes = orNothing(() => serialize(output));
-  if (!bytes || !isDeepStrictEqual(deserialize(bytes), output)) return outcome;
+  if (!bytes || !isDeepStrictEqual(deserialize(bytes), output)) return { ...outcome, isInexact: true };
   const exact = { ...outcome, exact: bytes.toString("base64") };
-  return fits(exact) ? exact : outcome;
+  return fits(exact) ? exact : { ...outcome, isInexact: true };
 }
 
 function fits(outcome: Outcome): boolean {

@@ -73,11 +73,12 @@ export function cutCallsOf(turn: Pick<TurnState, "parts" | "steps" | "replies" |
   const begun = names.filter((it) => /\/(tool|effect)-\d+$/.test(it)).map((it) => renamed(it, "tool"));
   const seen = new Set(turn.parts.map((part) => (isCall(part) ? part.step : part.result_step)));
   const hasUnseen = begun.some((name) => !seen.has(name));
-  function mayHaveRun({ step, page_id }: CallPart): boolean {
+  function mayHaveRun({ step, page_id, provider_executed }: CallPart): boolean {
     // The parts that 38686322 wrote name no step.
     if (step === undefined) return hasUnseen;
-    if (page_id === undefined || turn.status === "completed") return begun.includes(step);
-    // A page runs its tool unseen.
+    if (!provider_executed && (page_id === undefined || turn.status === "completed"))
+      return begun.includes(step);
+    // A page or a provider runs its tool unseen.
     const reply = turn.replies[renamed(step, "approval")];
     return !names.includes(renamed(step, "asked")) || verdictOf(reply).approved;
   }

@@ -1,6 +1,13 @@
 /** Makes each response of a model a step, and plays a stored one back in place of the model. */
 
-import { type LanguageModel, type LanguageModelMiddleware, gateway, wrapLanguageModel } from "ai";
+import {
+  type LanguageModel,
+  type LanguageModelMiddleware,
+  type StopCondition,
+  type ToolSet,
+  gateway,
+  wrapLanguageModel,
+} from "ai";
 
 import type { Turn } from "../turns/attempt.js";
 import type { Calls } from "./calls.js";
@@ -28,6 +35,15 @@ export class Responses {
   ) {
     if (!usedIds.has(turn)) usedIds.set(turn, new Set());
     while (turn.steps.has(this.#nameOf(this.stored + 1))) this.stored++;
+  }
+
+  /** A condition of `stopWhen` that ends no later attempt where an earlier one has gone on, which would drop calls. */
+  steppedCondition(isOver: StopCondition<ToolSet>, index: number): StopCondition<ToolSet> {
+    return (state) => {
+      if (this.#count < this.stored) return false;
+      if (!this.calls.hasInexact) return isOver(state);
+      return this.turn.step(`${this.run}/stop-${this.#count}-${index}`, async () => !!(await isOver(state)));
+    };
   }
 
   #nameOf(number: number): string {

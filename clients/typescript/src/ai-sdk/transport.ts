@@ -7,15 +7,10 @@
 
 import { type ChatTransport, type UIMessage, type UIMessageChunk, generateId } from "ai";
 
-import {
-  Conversation,
-  type ConversationOptions,
-  HttpError,
-  type PendingMessage,
-  type TurnState,
-} from "../turns/browser.js";
+import { Conversation, type ConversationOptions, HttpError, type TurnState } from "../turns/browser.js";
 import { contentOf, userMessageOf } from "./content.js";
 import { type Asking, answerOf, finishReasonOf } from "./messages.js";
+import { Places, isFailed } from "./unsent.js";
 
 type Request = Parameters<ChatTransport<UIMessage>["sendMessages"]>[0];
 type Stream = ReadableStreamDefaultController<UIMessageChunk>;
@@ -39,8 +34,7 @@ export class Transport implements ChatTransport<UIMessage> {
   /** A turn's state never changes, so React can tell the unchanged messages by their identity. */
   readonly #shown = new WeakMap<TurnState, UIMessage[]>();
 
-  /** For each failed message that the user has gone on from, the id of the next one, in front of which it is shown. */
-  readonly #successors = new Map<string, string>();
+  #places: Places | undefined;
   /** The messages that no repeat could store. */
   readonly #bad = new Set<string>();
 
@@ -57,9 +51,11 @@ export class Transport implements ChatTransport<UIMessage> {
   /** It is opened at its first use, so rendering on a server opens none. */
   get conversation(): Conversation {
     if (this.#conversation) return this.#conversation;
+    const storage = this.options.storage === null ? undefined : (this.options.storage ?? pageStorage());
+    this.#places = new Places(storage, `runnel-places ${this.url}`);
     const opened: Conversation = new Conversation(this.url, this.onChange, {
       ...this.options,
-      storage: this.options.storage === null ? undefined : (this.options.storage ?? pageStorage()),
+      storage,
       onStatus: this.onChange,
       onError: (error) => {
         if (opened.connection !== "closed") return console.warn("runnel:", error);
@@ -82,17 +78,9 @@ export class Transport implements ChatTransport<UIMessage> {
   /** The latest branch, with this page's messages that are on their way or have failed. */
   messages(): UIMessage[] {
     const { turns, pending } = this.#branch();
-    const messages = [
-      ...turns.flatMap((turn) => this.#messagesOf(turn)),
-      ...pending.map(({ id, content }) => userMessageOf(id, content)),
-    ];
-    let at = messages.length;
-    for (const { id, content } of this.conversation.pending.filter(isFailed).reverse()) {
-      const next = messages.findIndex((it) => it.id === this.#successors.get(id));
-      if (next >= 0) at = next;
-      messages.splice(at, 0, userMessageOf(id, content));
-    }
-    return messages;
+    return this.#places!.arrange(this.conversation, turns, pending).flatMap((row) =>
+      "cursor" in row ? this.#messagesOf(row) : [userMessageOf(row.id, row.content)],
+    );
   }
 
   /** The answers that edits and regenerations have taken off the branch. Their calls have had their effects. */
@@ -139,22 +127,23 @@ export class Transport implements ChatTransport<UIMessage> {
     const id = (old || unsent) && !isRepeat ? generateId() : message.id;
     const replaced = old ?? (isRepeat ? undefined : unsent);
     const earlierIds = new Set(messages.slice(0, -1).map((it) => it.id));
-    let parent = replaced?.parent;
+    let parent = (old ?? unsent)?.parent;
     if (replaced && parent === undefined)
       parent = conversation.turns.findLast((it) => earlierIds.has(it.id))?.id ?? null;
+    // An edit that has failed is shown after the turns that it is to replace.
+    const keptIds =
+      unsent?.status === "failed" && unsent.parent !== undefined
+        ? new Set(unsent.parent === null ? [] : conversation.branch(unsent.parent).map((it) => it.id))
+        : earlierIds;
 
-    this.#successors.delete(id);
-    for (const it of conversation.pending.filter(isFailed)) {
-      if (it.id === id) continue;
-      if (it === replaced || this.#bad.delete(it.id)) conversation.discard(it.id);
-      else if (!this.#successors.has(it.id)) this.#successors.set(it.id, id);
-    }
+    for (const it of conversation.pending.filter(isFailed))
+      if (it.id !== id && (it === replaced || this.#bad.delete(it.id))) conversation.discard(it.id);
     // An approval that has not left the page must not arrive before the message that takes it back.
     const heldBack = conversation.pendingReplies.filter(({ status }) => status === "unsent");
     if (conversation.connection === "connecting")
       this.stop((it) => heldBack.some((reply) => reply.id === it)).catch(ignore);
     // The new turn would be queued behind those that it replaces, which the page no longer shows.
-    if (replaced) this.stop((it) => !earlierIds.has(it)).catch(ignore);
+    if (parent !== undefined) this.stop((it) => !keptIds.has(it)).catch(ignore);
     // As in the SDK, a new message takes the place of an approval that is open, unless the message is refused.
     const waiting = conversation.turns.find((turn) => this.#isWaiting(turn));
     if (waiting) this.#stopped.add(waiting.id);
@@ -295,10 +284,6 @@ export class Transport implements ChatTransport<UIMessage> {
     this.#shown.set(turn, messages);
     return messages;
   }
-}
-
-function isFailed({ status }: PendingMessage): boolean {
-  return status === "failed";
 }
 
 /** Gives nothing outside a page, or if the browser refuses. */
