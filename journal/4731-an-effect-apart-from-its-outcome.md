@@ -18,6 +18,7 @@ Only the last was built.
 
 `effect-N` stands in for the tool, and `tool-N` stays the outcome, so turns that wait through an upgrade go on, in both directions. The SDK gets the live value. A replay gives V8's copy if that is equal
 and JSON's is not, as with dates. An instance of a class comes back as JSON, since V8 would show what its `toJSON` hides.
+[4741](4741-the-ai-sdk-s-fixes-had-faults-of-their-own.md) says what that first got wrong.
 
 ## What the comparison showed
 

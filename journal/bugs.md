@@ -970,3 +970,4 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [4738](4738-a-chat-dropped-an-unsent-message.md) `useRunnelChat` dropped an unsent message.
 - [4739](4739-an-unsent-approval-could-not-be-taken-back.md) An unsent approval could not be taken back.
 - [4740](4740-the-next-js-chat-hid-refunds-and-failures.md) The Next.js chat hid refunds and failures.
+- [4741](4741-the-ai-sdk-s-fixes-had-faults-of-their-own.md) The AI SDK's fixes had faults of their own.

@@ -9,6 +9,7 @@ import { z } from "zod";
 import { run } from "../dist/ai-sdk/index.js";
 import { RunnelChat } from "../dist/ai-sdk/react.js";
 import { LocalCluster } from "../dist/testing.js";
+import { HttpError } from "../dist/turns/browser.js";
 import { NEVER, type Reply, Stage, linesOf, questionIn } from "./ai-sdk-stage.js";
 import { PATIENCE_MS, PROGRAM, until } from "./cluster.js";
 
@@ -392,4 +393,35 @@ test("a page shows another adapter's images, and does not claim that its cut cal
     url: "data:image/png;base64,AQID",
   });
   match(chat.lastMessage!.parts.find(isToolUIPart)!.errorText!, /ended before/);
+});
+
+test("a message that outlasts a reload keeps its stop, and ends an open approval", async (t) => {
+  const { stage } = await setUp(t, { Pay: () => [{ call: "pay" }], Hang: () => [NEVER] });
+  const items = new Map<string, string>();
+  const storage = { getItem: (key: string) => items.get(key) ?? null, setItem: items.set.bind(items) };
+
+  async function reloadAfter(act: (chat: RunnelChat) => unknown): Promise<void> {
+    let unload = (): void => {};
+    const unloaded = new Promise((_, reject) => (unload = () => reject(new HttpError(403, "the page has gone"))));
+    const old = await stage.tab("c", { storage }, (init) => init.method === "POST" && unloaded);
+
+    await act(old);
+    await Promise.all([old.dispose(), unload()]);
+    // The first snapshot comes before the message is stored.
+    let release = (): void => {};
+    const loaded = new Promise<void>((it) => (release = it));
+    await stage.tab("c", { storage }, (init) => init.method === "POST" && loaded);
+    release();
+  }
+  const say = (chat: RunnelChat, text: string) => (
+    void chat.sendMessage({ text }),
+    until(() => chat.conversation!.pending.length)
+  );
+  await reloadAfter(async (chat) => (await say(chat, "Hang"), void chat.stop()));
+  await stage.reaches("c", "stopped");
+  await stage.turns.send("c", "Pay");
+  await stage.reaches("c", "waiting");
+  await reloadAfter((chat) => say(chat, "No"));
+  await until(async () => (await stage.turns.read("c")).length === 3);
+  await stage.reaches("c", "completed");
 });

@@ -83,11 +83,16 @@ export class Stage {
     };
   }
 
-  /** A page that has loaded the conversation. */
-  async tab(conversation: string, options: RunnelChatOptions = {}): Promise<RunnelChat> {
+  /** A page that has loaded the conversation. Each of its requests waits for what `hold` gives. */
+  async tab(
+    conversation: string,
+    options: RunnelChatOptions = {},
+    hold?: (init: RequestInit) => unknown,
+  ): Promise<RunnelChat> {
     const rule = () => this.mayRead;
     const handle = fetchHandler(this.turns, { authorize: rule, authorizeReply: rule });
     const fetch = async (url: string, init: RequestInit) => {
+      await hold?.(init);
       this.#uptime.signal.throwIfAborted();
       const signal = AbortSignal.any([init.signal!, this.#uptime.signal]);
       const response = await handle(new Request(url, init));

@@ -831,3 +831,28 @@ test(
     deepEqual([...seen], [true]);
   },
 );
+
+test("a provider that refuses another's ids of calls is given plain ones", async (t) => {
+  const stage = await Stage.open(t, cluster.servers, (it) =>
+    JSON.stringify(it).includes("marked_id") ? { status: 400 } : ["Fine."],
+  );
+  const stream = convertArrayToReadableStream([
+    {
+      type: "tool-call",
+      toolCallId: "marked_id",
+      toolName: "look",
+      input: "{}",
+      providerMetadata: { p: { item: 1 } },
+    },
+    { type: "finish", finishReason: { unified: "tool-calls" }, usage: { inputTokens: {}, outputTokens: {} } },
+  ] as Chunk[]);
+  const first = new MockLanguageModelV4({ doStream: { stream } });
+  const options = { tools: { look: noting([], "look") }, stopWhen: hasToolCall("look") };
+  t.mock.method(console, "warn", () => {});
+  await stage.serve((turn) => run(turn, { ...options, model: turn.history.length ? stage.model : first }));
+  for (const question of ["Go", "Next"]) {
+    await stage.turns.send("c", question);
+    await stage.reaches("c", "completed");
+  }
+  deepEqual(stage.prompts.map(resultsIn), [["secret of look"], ["secret of look"]]);
+});

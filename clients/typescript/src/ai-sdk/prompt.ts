@@ -31,12 +31,29 @@ function questionOf(value: unknown): ModelMessage[] {
  */
 export function plainer(messages: ModelMessage[]): ModelMessage[] | undefined {
   const asked = messages.findLastIndex(({ role }) => role === "user");
-  for (const without of [withoutMedia, withoutProvidersOwn]) {
-    const fewer = messages.map((message, index) => (index < asked ? without(message) : message));
-    if (fewer.some((message, index) => message !== messages[index]))
-      return fewer.filter(({ content }) => content.length);
-  }
-  return undefined;
+  const [earlier, own] = [messages.slice(0, Math.max(asked, 0)), messages.slice(Math.max(asked, 0))];
+  const isChanged = (fewer: ModelMessage[]) => fewer.some((message, index) => message !== earlier[index]);
+  const withNotes = earlier.map(withoutMedia);
+  if (isChanged(withNotes)) return [...withNotes, ...own];
+  const plain = earlier.map(withoutProvidersOwn);
+  return isChanged(plain)
+    ? [...withPlainIds(plain.filter(({ content }) => content.length)), ...own]
+    : undefined;
+}
+
+/** Gives each call an id that every model takes, and takes the provider's metadata off its result. */
+function withPlainIds(messages: ModelMessage[]): ModelMessage[] {
+  const ids = new Map<string, string>();
+  let count = 0;
+  return messages.map((message) => {
+    if (typeof message.content === "string") return message;
+    const content = message.content.map((part) => {
+      if (part.type === "tool-call") ids.set(part.toolCallId, `c${`${++count}`.padStart(8, "0")}`);
+      if (!("toolCallId" in part)) return part;
+      return { ...part, toolCallId: ids.get(part.toolCallId) ?? part.toolCallId, providerOptions: undefined };
+    });
+    return { ...message, content } as ModelMessage;
+  });
 }
 
 /** Gives the message itself if it has no reasoning, no provider's metadata and no call that a provider has made. */

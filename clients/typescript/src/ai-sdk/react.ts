@@ -102,6 +102,7 @@ export class RunnelChat<Message extends UIMessage = UIMessage> extends Chat<Mess
     this.messages = transport.messages() as Message[];
     transport.endStreams();
     transport.stopHiddenWait();
+    transport.stopOvertakenWait();
     this.#clearDoubt();
     const isIdle = this.status === "ready" || this.status === "error";
     if (isIdle && transport.refusal && this.error !== transport.refusal) this.#fail(transport.refusal);

@@ -35,6 +35,8 @@ export class Transport implements ChatTransport<UIMessage> {
   readonly #shown = new WeakMap<TurnState, UIMessage[]>();
 
   #places: Places | undefined;
+  /** The messages from before a reload that are being sent again. */
+  #resent = new Set<string>();
   /** The messages that no repeat could store. */
   readonly #bad = new Set<string>();
 
@@ -62,6 +64,7 @@ export class Transport implements ChatTransport<UIMessage> {
         this.#refusal = error;
       },
     });
+    this.#resent = new Set(opened.pending.filter((it) => !isFailed(it)).map(({ id }) => id));
     return (this.#conversation = opened);
   }
 
@@ -216,6 +219,15 @@ export class Transport implements ChatTransport<UIMessage> {
   stopHiddenWait(): void {
     const { current } = this.conversation;
     if (this.isFollowing && current && this.#isWaiting(current) && !this.#branch().turns.includes(current))
+      this.stop((id) => id === current.id).catch(ignore);
+  }
+
+  /** A message takes the place of an open approval also if a reload has come between. */
+  stopOvertakenWait(): void {
+    const { turns, current } = this.conversation;
+    if (!this.#resent.size) return;
+    const arrived = turns.filter(({ id }) => this.#resent.delete(id));
+    if (current && this.#isWaiting(current) && arrived.some(({ status }) => status === "queued"))
       this.stop((id) => id === current.id).catch(ignore);
   }
 

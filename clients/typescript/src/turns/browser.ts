@@ -536,7 +536,7 @@ export class Conversation<Content = unknown> {
       this.#inDoubt.add(`messages ${id}`);
       this.#parents.set(id, parent);
       // A failure shows in `pending`.
-      if (status === "sending") this.send(content, id, parent).catch(() => {});
+      if (status === "sending") this.#sendAgain(content, id, parent).catch(() => {});
     }
     void this.#watch(options.onError ?? ((error) => console.warn("runnel:", error)));
   }
@@ -729,10 +729,18 @@ export class Conversation<Content = unknown> {
     }
   }
 
+  /** A stop that was given before a reload follows its message. */
+  async #sendAgain(content: Content, id: string, parent: string | null | undefined): Promise<void> {
+    const key = this.#owedStops.get(id);
+    await this.send(content, id, parent);
+    if (key !== undefined) this.#stopAgain(id, key);
+  }
+
   #repeatStops(): void {
     for (const [id, key] of [...this.#owedStops]) {
       const turn = this.turns.find((turn) => turn.id === id);
       if (turn && UNFINISHED.includes(turn.status) && !turn.stopping) this.#stopAgain(id, key);
+      else if (this.pending.some((it) => it.id === id && it.status === "sending")) continue;
       else if (this.#owedStops.delete(id)) this.#saveClicks();
     }
   }

@@ -376,7 +376,7 @@ export class Conversation {
             this.#parents.set(id, parent);
             // A failure shows in `pending`.
             if (status === "sending")
-                this.send(content, id, parent).catch(() => { });
+                this.#sendAgain(content, id, parent).catch(() => { });
         }
         void this.#watch(options.onError ?? ((error) => console.warn("runnel:", error)));
     }
@@ -569,11 +569,20 @@ export class Conversation {
             return false;
         }
     }
+    /** A stop that was given before a reload follows its message. */
+    async #sendAgain(content, id, parent) {
+        const key = this.#owedStops.get(id);
+        await this.send(content, id, parent);
+        if (key !== undefined)
+            this.#stopAgain(id, key);
+    }
     #repeatStops() {
         for (const [id, key] of [...this.#owedStops]) {
             const turn = this.turns.find((turn) => turn.id === id);
             if (turn && UNFINISHED.includes(turn.status) && !turn.stopping)
                 this.#stopAgain(id, key);
+            else if (this.pending.some((it) => it.id === id && it.status === "sending"))
+                continue;
             else if (this.#owedStops.delete(id))
                 this.#saveClicks();
         }
