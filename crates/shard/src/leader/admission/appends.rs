@@ -169,7 +169,7 @@ fn target_of<'c>(
     };
     // Like a commit, a close adds nothing, and lets its channel's readers come to an end.
     // If it would create the channel or lengthen its order, a nearly full disk refuses it when it is applied.
-    if !is_removal && !(append.messages.is_empty() && append.form.as_ref().is_some_and(|form| form.closed)) {
+    if !(is_removal || append.messages.is_empty() && append.form.as_ref().is_some_and(|form| form.closed)) {
         check_intake(cx)?;
     }
     if let Some(through) = append.effects.and_then(|effects| effects.trim_through) {
