@@ -9,6 +9,7 @@ import { z } from "zod";
 import { run } from "../dist/ai-sdk/index.js";
 import { RunnelChat } from "../dist/ai-sdk/react.js";
 import { LocalCluster } from "../dist/testing.js";
+import { HttpError } from "../dist/turns/browser.js";
 import { NEVER, type Reply, Stage, linesOf, questionIn } from "./ai-sdk-stage.js";
 import { PATIENCE_MS, PROGRAM, until } from "./cluster.js";
 
@@ -292,21 +293,46 @@ test("a refused message that outlasts a reload is still an error", async (t) => 
 
 test("a message that has failed stays in its place until it is sent again", async (t) => {
   const { stage } = await setUp(t);
-  const chat = await stage.tab("c");
+  const items = new Map<string, string>();
+  const storage = { getItem: (key: string) => items.get(key) ?? null, setItem: items.set.bind(items) };
+  const first = await stage.tab("c", { storage });
   stage.mayRead = false;
-  await chat.sendMessage({ text: "One" }, { body: { n: 1 } });
-  await chat.sendMessage({ text: "Two" });
+  await first.sendMessage({ text: "One" }, { body: { n: 1 } });
+  await first.sendMessage({ text: "Two" });
   stage.mayRead = true;
-  await chat.regenerate();
-  await chat.sendMessage({ text: "Three" });
-  const stored = ["user: Two", "assistant: Re Two", "user: Three", "assistant: Re Three"];
-  await shows(chat, "ready", "user: One", ...stored);
+  await first.regenerate();
+  await first.regenerate();
+  await shows(first, "ready", "user: One", "user: Two", "assistant: Re Two");
+  await first.dispose();
+  const chat = await stage.tab("c", { storage });
+  await shows(chat, "error", "user: One", "user: Two", "assistant: Re Two");
   await chat.regenerate({ messageId: chat.conversation!.pending[0]!.id });
-  await shows(chat, "ready", ...stored, "user: One", "assistant: Re One");
+  await shows(chat, "ready", "user: Two", "assistant: Re Two", "user: One", "assistant: Re One");
   deepEqual(
     (await stage.turns.read("c")).map(({ content }) => content),
-    ["Two", "Three", { message: "One", body: { n: 1 } }],
+    ["Two", "Two", { message: "One", body: { n: 1 } }],
   );
+});
+
+test("an edit that is sent again stops the turns that it replaces", async (t) => {
+  const { stage } = await setUp(t, { Hang: () => ["Half", NEVER] });
+  const chat = await stage.tab("c");
+  await chat.sendMessage({ text: "One" });
+  stage.mayRead = false;
+  await chat.sendMessage({ text: "Edit", messageId: chat.messages[0]!.id });
+  stage.mayRead = true;
+  void chat.sendMessage({ text: "Hang" });
+  await shows(
+    chat,
+    "streaming",
+    "user: One",
+    "assistant: Re One",
+    "user: Edit",
+    "user: Hang",
+    "assistant: Half",
+  );
+  void chat.regenerate({ messageId: chat.conversation!.pending[0]!.id });
+  await shows(chat, "ready", "user: Edit", "assistant: Re Edit");
 });
 
 test("an approval that has not left the page yields to a denial, a stop and a new message", async (t) => {
@@ -367,4 +393,35 @@ test("a page shows another adapter's images, and does not claim that its cut cal
     url: "data:image/png;base64,AQID",
   });
   match(chat.lastMessage!.parts.find(isToolUIPart)!.errorText!, /ended before/);
+});
+
+test("a message that outlasts a reload keeps its stop, and ends an open approval", async (t) => {
+  const { stage } = await setUp(t, { Pay: () => [{ call: "pay" }], Hang: () => [NEVER] });
+  const items = new Map<string, string>();
+  const storage = { getItem: (key: string) => items.get(key) ?? null, setItem: items.set.bind(items) };
+
+  async function reloadAfter(act: (chat: RunnelChat) => unknown): Promise<void> {
+    let unload = (): void => {};
+    const unloaded = new Promise((_, reject) => (unload = () => reject(new HttpError(403, "the page has gone"))));
+    const old = await stage.tab("c", { storage }, (init) => init.method === "POST" && unloaded);
+
+    await act(old);
+    await Promise.all([old.dispose(), unload()]);
+    // The first snapshot comes before the message is stored.
+    let release = (): void => {};
+    const loaded = new Promise<void>((it) => (release = it));
+    await stage.tab("c", { storage }, (init) => init.method === "POST" && loaded);
+    release();
+  }
+  const say = (chat: RunnelChat, text: string) => (
+    void chat.sendMessage({ text }),
+    until(() => chat.conversation!.pending.length)
+  );
+  await reloadAfter(async (chat) => (await say(chat, "Hang"), void chat.stop()));
+  await stage.reaches("c", "stopped");
+  await stage.turns.send("c", "Pay");
+  await stage.reaches("c", "waiting");
+  await reloadAfter((chat) => say(chat, "No"));
+  await until(async () => (await stage.turns.read("c")).length === 3);
+  await stage.reaches("c", "completed");
 });
