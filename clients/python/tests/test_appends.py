@@ -77,6 +77,15 @@ async def test_a_waiting_follow_holds_back_nothing_and_is_repeated_with_what_is_
     assert await failure(following) == (Refused, Code.CLOSED)
 
 
+async def test_a_cancelled_read_holds_back_nothing(stage: Stage) -> None:
+    client = await stage.opened()
+    reading, sending = client.read("chat"), client.send("chat", "x")
+    await stage.a.call("read")
+    reading.cancel()
+    stage.a.answer(await stage.a.call("send"), sent=at(1))
+    await sending
+
+
 async def test_a_follow_survives_a_forgotten_session(stage: Stage) -> None:
     client = await stage.opened()
     following = client.follow("chat", wait=30, goes_on=True)

@@ -35,7 +35,7 @@ records! {
         Refuse { call: u64, topic: &'a [u8], channel: &'a [u8], error: &'a [u8] },
         /// The application has looked at the failure of a send or an append.
         Seen { call: u64 },
-        /// The application can no longer look at such a failure.
+        /// The application can no longer look at such a failure, or at a read's answer.
         Dropped { call: u64 },
         /// Ends a call as its timeout would.
         Cancel { call: u64 },

@@ -104,7 +104,7 @@ pub(crate) struct Terms {
     pub member: MemberId,
     /// In milliseconds, as last asked for.
     pub deadline: u32,
-    /// When it was granted, or its last commit or extend ended, in whatever way.
+    /// When it was granted, or its last commit or extend ended, in whatever way, or the machine made an extend of its own.
     renewed: Instant,
     /// The commits and extends that are awaited.
     renewals: u32,
@@ -137,6 +137,15 @@ impl Terms {
     /// Whether its member has promised to keep it alive, and has made no call to do so for a whole deadline.
     pub fn is_neglected(&self, now: Instant) -> bool {
         self.tended.is_some_and(|at| at + Duration::from_millis(self.deadline.into()) <= now)
+    }
+
+    /// Once half of its deadline has passed, begins an extend in place of a commit that cannot leave yet, and gives its span.
+    pub fn stand_in_for_commit(&mut self, now: Instant) -> Option<Duration> {
+        let deadline = Duration::from_millis(self.deadline.into());
+        (self.renewed + deadline / 2 <= now).then(|| {
+            (self.renewed, self.renewals) = (now, self.renewals + 1);
+            deadline
+        })
     }
 
     pub fn end_renewal(&mut self, now: Instant) {

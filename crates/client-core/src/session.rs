@@ -49,6 +49,8 @@ pub(crate) struct Session {
     pub holds: Tokens,
     /// The holds that have not been reattached since the shard was opened, and wait for the leader's invitation.
     pub deferred: BTreeSet<HoldId>,
+    /// Whether any writer's message has been given a number here.
+    pub has_served_writers: bool,
     /// The hold that was last reattached in the background. The next leader's invitations go on behind it.
     last_invited: Option<HoldId>,
     /// The leader awaits a report of the deferred holds, which goes behind the calls up to this one.
@@ -117,8 +119,7 @@ impl Session {
         !self.calls.is_empty() || !self.queries.is_empty()
     }
 
-    /// Opening costs the shard's leader some work, so it waits until there is a reason.
-    pub fn is_needed(&self) -> bool {
+    pub fn is_in_use(&self) -> bool {
         self.has_calls() || !self.holds.is_empty() || self.has_members
     }
 
@@ -195,6 +196,7 @@ impl Session {
             neglected,
             needs_release,
             ref throttle,
+            has_served_writers,
             // The machine divides these between the halves.
             calls: _,
             queries: _,
@@ -219,7 +221,8 @@ impl Session {
             retries: _,
         } = *self;
         let throttle = throttle.fork();
-        Session { id, last_number, last_sent, neglected, needs_release, throttle, ..Session::default() }
+        let kept = Session { neglected, needs_release, has_served_writers, ..Session::default() };
+        Session { id, last_number, last_sent, throttle, ..kept }
     }
 
     pub fn close(&mut self) {
@@ -245,6 +248,7 @@ impl Session {
     /// Adds a call that has its number, which is above those of the others of its kind.
     pub fn insert(&mut self, number: CallNumber, call: Box<Call>) -> &mut Call {
         self.sends += usize::from(call.is_pipelined);
+        self.has_served_writers |= call.writer.is_some();
         if call.is_query() { &mut self.queries } else { &mut self.calls }.push(number, call)
     }
 

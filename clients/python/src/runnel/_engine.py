@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import asyncio
+import functools
 from collections import deque
 from collections.abc import Callable
 from dataclasses import dataclass, field
@@ -125,12 +126,21 @@ class Engine(TurnEvents, Driver):
     def ask(self, call: Call[T], timeout: float | None) -> asyncio.Future[T]:
         """Like `call`, for a call that needs no hold and has no command of its own. It never raises."""
         wire = call.wire
-        is_append = wire.HasField("append")
+        kind = wire.WhichOneof("kind")
+        is_append, number = kind == "append", self.last_call + 1
         future: asyncio.Future[T] = SendFuture(loop=self.loop) if is_append else self.loop.create_future()
         try:
-            return self.call(future, call.convert, timeout, records.fetch, wire.SerializeToString())
+            self.call(future, call.convert, timeout, records.fetch, wire.SerializeToString())
         except Refused as error:
             return self.refuse_send(wire, error) if is_append else self.refuse(error)
+        if kind in ("read", "follow", "inspect"):
+            future.add_done_callback(functools.partial(self._drop_if_cancelled, number))
+        return future
+
+    def _drop_if_cancelled(self, call: int, future: asyncio.Future[Any]) -> None:
+        """The channel's later calls need not wait for a read whose answer nobody can see."""
+        if future.cancelled() and call in self._calls:
+            self.queue(records.dropped(call))
 
     def refuse(self, error: Error) -> asyncio.Future[T]:
         """The future of a call that is refused on the spot."""

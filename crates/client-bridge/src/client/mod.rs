@@ -233,7 +233,10 @@ impl Client {
                 self.machine.name_sender(if is_stretch { Sender::Anyone(task) } else { Sender::Task(task) })
             }
             Command::Seen { call } => self.machine.handle_reported(CallId(call)),
-            Command::Dropped { call } => self.machine.handle_discarded(CallId(call)),
+            Command::Dropped { call } => {
+                self.machine.handle_discarded(CallId(call));
+                self.machine.handle_abandoned(now, CallId(call));
+            }
             Command::Cancel { call } => _ = self.cancelled.insert(CallId(call)),
             Command::Withdraw { call } => self.machine.cancel(now, &[CallId(call)].into(), true),
             Command::Join { .. } => self.join(command, events),

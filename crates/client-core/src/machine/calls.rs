@@ -253,8 +253,8 @@ impl Machine {
             && !call.is_for_tail
             && call.wait_at_end(now, followed)
         {
-            if std::mem::take(&mut call.is_placed) {
-                self.order.end_query(&call);
+            if let Some(caller) = call.caller.filter(|_| std::mem::take(&mut call.is_placed)) {
+                self.order.end_query(caller.id);
             }
             return self.route(now, call);
         }
@@ -380,8 +380,8 @@ impl Machine {
         let Some(mut caller) = call.caller else { return };
         *self.queued.count_of(call) -= 1 + call.merged.len();
         self.queued.bytes -= call.bytes();
-        if call.is_placed && !call.is_in_line {
-            self.order.end_query(call);
+        if call.is_placed {
+            self.order.end_query(caller.id);
         }
         if let Some(writer) = call.writer {
             return self.end_write(writer, caller.id, call.bytes(), ending);

@@ -24,6 +24,8 @@ use crate::tokens::Tokens;
 
 /// How long to wait before repeating a reattach or a detach that an overloaded node refused.
 const OVERLOAD_PAUSE: Duration = Duration::from_millis(100);
+/// Stands for a reattach that waits in its channel's line. No call has this number.
+const IN_LINE: CallNumber = CallNumber(0);
 
 /// These methods panic if given a hold that has been detached or released.
 impl Machine {
@@ -241,7 +243,7 @@ impl Machine {
     pub(super) fn defer_idle_holds(&mut self, now: Instant, shard: ShardId, holds: Vec<HoldId>) {
         let is_idle = |id: &HoldId| self.holds[id.0 as usize].is_idle() && !self.loans.contains_key(id);
         let (idle, busy): (Vec<_>, Vec<_>) = holds.into_iter().partition(is_idle);
-        busy.into_iter().for_each(|id| self.restart(now, id));
+        busy.into_iter().for_each(|id| self.regain(now, id));
         self.session(shard).deferred = idle.into_iter().collect();
     }
 
@@ -251,12 +253,12 @@ impl Machine {
             if let Some(id) = self.hold_by_token(shard, Token(token))
                 && self.session(shard).deferred.contains(&id)
             {
-                self.restart(now, id);
+                self.regain(now, id);
             }
         }
         for _ in 0..invite.others {
             let Some(id) = self.session(shard).next_deferred() else { break };
-            self.restart(now, id);
+            self.regain(now, id);
         }
         if invite.wants_report && self.session(shard).state() == State::Open(from) {
             self.session(shard).report_deferred();
@@ -266,16 +268,29 @@ impl Machine {
 
     /// Drops what is buffered, and asks for it again behind every call made so far.
     pub(super) fn restart(&mut self, now: Instant, id: HoldId) {
+        let reattach = Call::new(self.hold(id).call(Kind::Reattach(wire::Reattach::default())), None);
+        if !self.order.must_wait(&reattach) {
+            return self.reattach(now, id);
+        }
+        self.withdraw_reattach(id);
+        // The hold is restarted again when its channel's earlier calls have their numbers.
+        self.hold(id).restart(IN_LINE, 0, 0, 0);
+        self.wait_in_line(now, reattach);
+        self.announce(id);
+    }
+
+    /// Restarts a hold whose shard has been opened. That waits for no query, or the leader would take the holder for gone. But a
+    /// restart that is in line stays there, since a suspension may be ahead of it.
+    pub(super) fn regain(&mut self, now: Instant, id: HoldId) {
+        if self.hold(id).reattach_number() != Some(IN_LINE) {
+            self.reattach(now, id);
+        }
+    }
+
+    fn reattach(&mut self, now: Instant, id: HoldId) {
         let (shard, window) = (self.hold(id).shard, self.config.window);
         self.withdraw_reattach(id);
         self.hasten_commits(now, id);
-        let reattach = Call::new(self.hold(id).call(Kind::Reattach(wire::Reattach::default())), None);
-        if self.order.must_wait(&reattach) {
-            // No call has this number. The hold is restarted again when its channel's earlier calls have theirs.
-            self.hold(id).restart(CallNumber(0), window, 0, 0);
-            self.wait_in_line(now, reattach);
-            return self.announce(id);
-        }
         let number = self.session(shard).next_number();
         let (deadline, elapsed) =
             self.loans.get(&id).map_or((0, 0), |terms| (terms.deadline, terms.elapsed(now)));
@@ -332,6 +347,9 @@ impl Machine {
                     if call.is_renewal() {
                         terms.begin_renewal(now);
                     }
+                }
+                if call.is_renewal() && self.order.must_wait(&call) {
+                    self.extend_if_due(now, id);
                 }
                 self.enqueue_in_order(now, shard, call);
                 true

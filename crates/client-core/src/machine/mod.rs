@@ -260,7 +260,7 @@ impl Machine {
                 Timer::Seek(shard) => self.seek_again(now, shard),
                 Timer::Restart(shard, token) => {
                     if let Some(hold) = self.hold_by_token(shard, token) {
-                        self.restart(now, hold);
+                        self.regain(now, hold);
                     }
                 }
                 Timer::Detach(shard) => self.repeat_detaches(now, shard),

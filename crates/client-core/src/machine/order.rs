@@ -5,15 +5,16 @@
 //! client can give a query its place. A call that changes the channel waits here, without a number, until those queries have
 //! ended, and the channel's later calls wait behind it. No other channel waits.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
-use runnel_proto::wire::call::Kind;
+use runnel_proto::wire::{self, call::Kind};
 use runnel_proto::{Code, Error};
 
 use super::Machine;
-use crate::agenda::{CallId, Timer};
+use crate::agenda::{CallId, HoldId, Timer};
 use crate::call::Call;
 use crate::connection::Haste;
+use crate::operation::HoldOperation;
 use crate::pipelines::{ChannelKey, ChannelMap, KeyOf};
 use crate::time::Instant;
 
@@ -21,6 +22,8 @@ use crate::time::Instant;
 pub(super) struct Order {
     /// Only the channels that have an unanswered query. Nothing iterates over it.
     lines: ChannelMap<Line>,
+    /// The queries that the lines count.
+    placed: BTreeMap<CallId, ChannelKey>,
     /// The channels whose last query has ended, and whose calls have yet to be let go.
     ready: Vec<ChannelKey>,
 }
@@ -56,24 +59,35 @@ impl Order {
             })
     }
 
-    /// Call when a query [has its place](Call::is_placed) no longer.
-    pub fn end_query(&mut self, query: &Call) {
-        let key = KeyOf::call(query);
+    /// Call when a query [has its place](Call::is_placed) no longer. It does nothing for any other call.
+    pub fn end_query(&mut self, query: CallId) {
+        let Some(key) = self.placed.remove(&query) else { return };
         let line = self.lines.get_mut(&key).expect("a query's line lasts until it ends");
         line.queries -= 1;
         if line.queries == 0 && line.waiting.is_empty() {
             self.lines.remove(&key);
         } else if line.queries == 0 {
-            self.ready.push(ChannelKey::of(query));
+            self.ready.push(key);
         }
     }
 
     fn begin_query(&mut self, query: &Call) {
-        self.lines.entry(ChannelKey::of(query)).or_default().queries += 1;
+        let (id, key) = (query.caller.expect("only the application makes queries").id, ChannelKey::of(query));
+        self.lines.entry(key.clone()).or_default().queries += 1;
+        self.placed.insert(id, key);
     }
 }
 
 impl Machine {
+    /// The application can no longer see a call's ending, which is still due. If that is a query's, nothing waits for it any more.
+    pub fn handle_abandoned(&mut self, now: Instant, id: CallId) {
+        if let Some(call) = self.unrouted.get_mut(&id).filter(|call| call.is_in_line) {
+            call.is_placed = false;
+        }
+        self.order.end_query(id);
+        self.advance_lines(now);
+    }
+
     /// Routes a new call, as soon as it can change the answer to no earlier query.
     #[inline]
     pub(super) fn route_in_order(&mut self, now: Instant, call: Box<Call>) {
@@ -97,6 +111,30 @@ impl Machine {
         call.is_in_line = true;
         self.agenda.set(caller.deadline, Timer::Unrouted(caller.id));
         self.unrouted.insert(caller.id, call);
+    }
+
+    /// Extends the loans whose commits wait in a line, since those would have renewed them.
+    pub(super) fn extend_waiting_loans(&mut self, now: Instant) {
+        if self.loans.is_empty() {
+            return;
+        }
+        let commits = self.unrouted.values().filter(|call| call.is_renewal() && !call.is_leased);
+        let hold_of = |call: &Call| {
+            let shard = self.cluster.as_ref()?.shard_of(&call.wire.topic, &call.wire.channel)?;
+            self.hold_by_token(shard, call.token())
+        };
+        for hold in Vec::from_iter(commits.filter_map(|call| hold_of(call))) {
+            self.extend_if_due(now, hold);
+        }
+    }
+
+    /// Call only while a commit of the hold waits in a line.
+    pub(super) fn extend_if_due(&mut self, now: Instant, id: HoldId) {
+        if let Some(extend) = self.loans.get_mut(&id).and_then(|terms| terms.stand_in_for_commit(now)) {
+            let hold = self.hold(id);
+            let (shard, extend) = (hold.shard, hold.call(HoldOperation::Extend(extend).into_kind()));
+            self.enqueue(now, shard, Call::new(wire::Call { elapsed: Some(0), ..extend }, None));
+        }
     }
 
     /// Ends a call that can wait no longer for an earlier query.

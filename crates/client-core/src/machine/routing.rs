@@ -55,6 +55,12 @@ impl Machine {
         }
     }
 
+    /// Opening costs the shard's leader some work, so it waits until there is a reason. A quiet writer is one, since it
+    /// [fails](Self::fail_writers) if its shard forgets the client.
+    pub(super) fn is_needed(&self, session: &Session) -> bool {
+        session.is_in_use() || session.has_served_writers && !self.writers.is_empty()
+    }
+
     pub(super) fn learn_cluster(&mut self, now: Instant, cluster: Arc<Cluster>) {
         if self
             .cluster
@@ -172,7 +178,7 @@ impl Machine {
     pub(super) fn seek(&mut self, now: Instant, shard: ShardId) {
         self.session(shard).close();
         self.set_seek_timer(shard, None);
-        if self.session(shard).is_needed()
+        if self.is_needed(&self.sessions[&shard])
             && let Some(id) = self.likeliest(shard)
         {
             let is_neglected = |(&loan, terms): (_, &Terms)| terms.is_neglected(now).then_some(loan);
@@ -228,7 +234,7 @@ impl Machine {
         } else if opened.invites {
             self.defer_idle_holds(now, shard, holds);
         } else {
-            holds.into_iter().for_each(|hold| self.restart(now, hold));
+            holds.into_iter().for_each(|hold| self.regain(now, hold));
         }
         self.rejoin_all(now, shard);
         self.enlist(shard, Haste::Now);

@@ -205,12 +205,14 @@ impl Machine {
             self.handle_disconnected(now, id, "it does not answer");
         }
         self.sweep_relays();
-        let is_stuck = |session: &Session| session.is_needed() && !matches!(session.state(), State::Open(_));
+        let is_stuck =
+            |session: &Session| self.is_needed(session) && !matches!(session.state(), State::Open(_));
         self.stuck_sweeps = if self.sessions.values().any(is_stuck) { self.stuck_sweeps + 1 } else { 0 };
         if !self.connections.is_connected() || self.stuck_sweeps >= STUCK_SWEEPS {
             self.stuck_sweeps = 0;
             self.connections.explore(self.cluster.as_deref(), &mut self.agenda);
         }
+        self.extend_waiting_loans(now);
         self.sweep_members(now);
         self.ask_for_token(now);
         self.has_asked = false;
@@ -222,7 +224,7 @@ impl Machine {
     fn sweep_relays(&mut self) {
         let Some(cluster) = &self.cluster else { return };
         let mut urgent = BTreeSet::new();
-        for (shard, session) in self.sessions.iter().filter(|(_, session)| session.is_needed()) {
+        for (shard, session) in self.sessions.iter().filter(|(_, session)| self.is_needed(session)) {
             if !matches!(session.state(), State::Open(id) if self.connections.is_responsive(id)) {
                 urgent.extend(self.leaders.get(&shard).map(|leader| leader.node));
                 urgent.extend(cluster.shard(shard).into_iter().flat_map(wire::Shard::all_node_ids));

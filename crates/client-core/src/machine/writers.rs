@@ -58,6 +58,10 @@ pub(super) struct Writers {
 }
 
 impl Writers {
+    pub fn is_empty(&self) -> bool {
+        self.by_id.is_empty()
+    }
+
     /// Whether any writer has been given a flush interval.
     pub fn has_intervals(&self) -> bool {
         self.origin.is_some()

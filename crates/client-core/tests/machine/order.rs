@@ -180,3 +180,59 @@ fn a_send_that_has_waited_for_a_read_keeps_its_channel_s_order_in_an_overload() 
     let bodies = String::from_iter(stage.requests().iter().filter_map(|request| request.chars().last()));
     assert_eq!(bodies, "xabx");
 }
+
+#[test]
+fn nothing_waits_for_a_read_that_has_been_abandoned() {
+    let mut stage = open();
+    let first = read(&mut stage);
+    stage.send("a");
+    let second = read(&mut stage);
+    stage.send("b");
+    for abandoned in [second, first] {
+        stage.machine.handle_abandoned(stage.now, abandoned);
+    }
+    read(&mut stage);
+    stage.send("c");
+    assert_eq!(sent(&mut stage), ["Read", "Send", "Read", "Send", "Read"]);
+    stage.answer(1, 2, page());
+    stage.answer(1, 4, page());
+    assert_eq!(sent(&mut stage), NOTHING);
+    stage.answer(1, 6, page());
+    assert_eq!(sent(&mut stage), ["Send"]);
+}
+
+#[test]
+fn after_a_failover_a_hold_waits_for_a_read_only_behind_its_own_failure() {
+    for (operation, again) in
+        [(HoldOperation::Commit(at(1)), &["Read", "Reattach"][..]), (HoldOperation::Fail, &["Read"])]
+    {
+        let (mut stage, hold) = Stage::holding(config());
+        read(&mut stage);
+        stage.send("reply");
+        stage.call_hold(hold, operation);
+        assert_eq!(sent(&mut stage), ["Read"]);
+        stage.elect(2, 2);
+        assert_eq!(sent(&mut stage), again);
+    }
+}
+
+#[test]
+fn a_follow_that_looks_through_failovers_waits_only_for_what_is_left() {
+    let mut stage = open();
+    stage.call(Operation::Follow("chat".into(), Follow { wait: 5_000, ..Follow::default() }));
+    let wait = |stage: &mut Stage| match stage.calls().pop().and_then(|call| call.kind) {
+        Some(call::Kind::Follow(follow)) => follow.wait,
+        other => panic!("{other:?}"),
+    };
+    stage.wait(1_000);
+    stage.tell(2, wire::event::Kind::Route(crate::stage::route(2, 2)));
+    stage.opened(2, 2, SESSION + 1);
+    assert_eq!(wait(&mut stage), 0);
+    let end = Followed { after: Some(at(7)), end: Some(at(7)), ..Followed::default() };
+    stage.answer(2, 2, answer::Kind::Followed(end.into()));
+    assert_eq!(wait(&mut stage), 4_000);
+    stage.wait(1_000);
+    stage.tell(3, wire::event::Kind::Route(crate::stage::route(3, 3)));
+    stage.opened(3, 3, SESSION + 1);
+    assert_eq!(wait(&mut stage), 3_000);
+}

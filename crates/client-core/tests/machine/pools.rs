@@ -355,3 +355,26 @@ fn is_borrowed(stage: &mut Stage, offer: &wire::Offer) -> bool {
     stage.tell(1, event::Kind::Offer(offer.clone()));
     stage.requests().iter().any(|request| request.contains("attach"))
 }
+
+#[test]
+fn a_loan_is_extended_for_as_long_as_its_commit_waits_for_a_read() {
+    use runnel_client_core::{Operation, Start};
+    let (mut stage, _, hold) = lent();
+    let is_extend = |call: &wire::Call| matches!(call.kind, Some(call::Kind::Extend(_)));
+    let extends =
+        |stage: &mut Stage| Vec::from_iter(stage.calls().into_iter().filter(is_extend).map(|it| it.number));
+    stage.call_hold(hold, HoldOperation::Extend(Duration::from_secs(2)));
+    stage.answer(1, 4, done());
+    stage.call(Operation::Read("chat".into(), Start::Oldest, 0));
+    stage.wait(1_990);
+    assert_eq!(extends(&mut stage), [4]);
+    stage.call_hold(hold, HoldOperation::Commit(at(1)));
+    assert_eq!(extends(&mut stage), [6]);
+    stage.answer(1, 6, done());
+    stage.wait(1_500);
+    assert_eq!(extends(&mut stage), [7]);
+    stage.answer(1, 7, done());
+    stage.answer(1, 5, refused(Code::Unavailable));
+    stage.wait(3_000);
+    assert!(matches!(stage.calls()[..], [wire::Call { kind: Some(call::Kind::Commit(_)), .. }]));
+}

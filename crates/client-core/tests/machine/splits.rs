@@ -107,11 +107,15 @@ fn a_split_that_a_salvage_has_undone_ends_its_calls_and_later_ones_go_to_the_par
 
 #[test]
 fn a_follow_goes_on_at_the_parent_when_a_salvage_has_undone_the_split() {
+    [false, true].into_iter().for_each(follow_through_a_salvage);
+}
+
+fn follow_through_a_salvage(goes_on: bool) {
     let (mut stage, _) = Stage::holding(config());
     let before = stage.cluster.clone();
     split(&mut stage);
     reopen(&mut stage);
-    let follow = wire::Follow { wait: 5_000, goes_on: true, ..wire::Follow::default() };
+    let follow = wire::Follow { wait: 5_000, goes_on, ..wire::Follow::default() };
     let follow = stage.call(runnel_client_core::Operation::Follow("chat".into(), follow));
     stage.calls();
 
@@ -119,6 +123,10 @@ fn a_follow_goes_on_at_the_parent_when_a_salvage_has_undone_the_split() {
     stage.tell(1, event::Kind::Cluster(stage.cluster.clone()));
     stage.open_all(1);
     assert_eq!(Vec::from_iter(stage.calls().iter().map(|call| call.shard)), [1]);
-    stage.answer(1, 2, answer::Kind::Followed(Default::default()));
+    // One that does not go on looks before it waits.
+    for number in 2..if goes_on { 3 } else { 4 } {
+        assert_eq!(stage.outcome(follow), "waiting");
+        stage.answer(1, number, answer::Kind::Followed(Default::default()));
+    }
     assert_eq!(stage.outcome(follow), "ok");
 }

@@ -241,3 +241,21 @@ fn a_writer_that_has_stored_something_sends_no_more_to_a_shard_that_has_forgotte
     stage.opened(2, 2, crate::stage::SESSION + 1);
     assert_eq!((stage.outcome(flush), stage.requests()), ("unknown SESSION_FORGOTTEN".into(), vec![]));
 }
+
+#[test]
+fn a_quiet_writer_keeps_its_shard_open_so_that_it_is_not_forgotten() {
+    let mut stage = Stage::new(config());
+    let writer = stage.machine.open_writer("chat".into());
+    write(&mut stage, writer, &["a"]);
+    stage.opened(1, 1, crate::stage::SESSION);
+    stage.answer(1, 1, sent(1));
+    let elect = |stage: &mut Stage, node: u32| {
+        stage.requests();
+        stage.tell(node, runnel_proto::wire::event::Kind::Route(crate::stage::route(node.into(), node)));
+        stage.requests()
+    };
+    assert_eq!(elect(&mut stage, 2), ["node 2: open"]);
+    stage.opened(2, 2, crate::stage::SESSION);
+    stage.machine.release_writer(writer);
+    assert_eq!(elect(&mut stage, 3), NOTHING);
+}

@@ -144,10 +144,9 @@ impl<T> Future for Pending<T> {
 impl<T> Drop for Pending<T> {
     fn drop(&mut self) {
         let Some(call) = self.call else { return };
-        self.handle.turn(|state| {
-            if let Some(ending) = state.waiters.forget(call) {
-                state.discard(call, ending);
-            }
+        self.handle.turn(|state| match state.waiters.forget(call) {
+            Some(ending) => state.discard(call, ending),
+            None => state.machine.handle_abandoned(now(), call),
         });
     }
 }

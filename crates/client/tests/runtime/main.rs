@@ -325,3 +325,15 @@ async fn a_writer_waits_only_for_room_and_fails_as_its_first_failed_message() {
     assert_eq!(writer.flush().await, Err(refusal.clone()));
     assert_eq!((writer.write("c").await, writer.stored()), (Err(refusal), 1));
 }
+
+#[tokio::test]
+async fn a_read_that_is_dropped_holds_back_no_send() {
+    let mut node = Node::start().await;
+    let client = node.client();
+    let (inspect, send) = (client.inspect("chat"), client.send("chat", ""));
+    node.next_call().await;
+    drop(inspect);
+    node.answer_next(answer::Kind::Sent(at(1))).await;
+    assert_eq!(send.await, Ok(at(1)));
+    assert_eq!(client.stats().calls_in_flight, 1);
+}
