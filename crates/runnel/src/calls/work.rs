@@ -1,6 +1,7 @@
 //! `work`: a member of a pool that prints what it is lent. It commits a message only after its reader has had it.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use anyhow::Result;
 use runnel_client::{Channel, Client, Event, Failure, Holder, Message, Pool};
@@ -14,6 +15,9 @@ use crate::output::{note, printable};
 
 /// The member's own. Its loans have the tags above it.
 const MEMBER: u64 = 0;
+const LOAN_DEADLINE: Duration = Duration::from_secs(30);
+/// A loan may have waited for nearly its deadline, so its first extension comes as soon as the reader proves to be busy.
+const FIRST_EXTENSION: Duration = Duration::from_millis(50);
 
 #[derive(Debug, clap::Args)]
 pub struct Work {
@@ -53,7 +57,7 @@ async fn follow(client: &Client, args: &Work, connection: &Connection, printed: 
     // A member would wait for a cluster that is not there for ever, and a typo in its address look like quiet.
     let Some(ready) = stop.unless_stopped(client.ready()).await else { return Ok(()) };
     ready?;
-    let pool = Pool::new().in_topic(args.topic.clone()).for_group(args.group.clone());
+    let pool = Pool::new().in_topic(args.topic.clone()).for_group(args.group.clone()).deadline(LOAN_DEADLINE);
     let worker = client.join(pool.with_prefix(args.prefix.clone())).map_err(Failure::Refused)?;
     worker.tag(MEMBER);
     let (inbox, mut last_tag) = (client.inbox(), MEMBER);
@@ -69,7 +73,11 @@ async fn follow(client: &Client, args: &Work, connection: &Connection, printed: 
             }
             Event::Message(message) => {
                 let (channel, holder) = &loans[&tag];
-                if !stop.print(render(channel, &message, args.raw, connection), 0).await? {
+                let is_taken = tokio::select! {
+                    is_taken = stop.print(render(channel, &message, args.raw, connection), 0) => is_taken?,
+                    never = keep(holder) => never,
+                };
+                if !is_taken {
                     break;
                 }
                 *printed += 1;
@@ -88,6 +96,15 @@ async fn follow(client: &Client, args: &Work, connection: &Connection, printed: 
         }
     }
     Ok(())
+}
+
+/// Extends a loan whose message waits for the reader. If it overran, that message would be printed again after each slow job.
+async fn keep<T>(loan: &Holder) -> T {
+    tokio::time::sleep(FIRST_EXTENSION).await;
+    loop {
+        drop(loan.extend(LOAN_DEADLINE));
+        tokio::time::sleep(LOAN_DEADLINE / 4).await;
+    }
 }
 
 fn render(channel: &Channel, message: &Message, raw: bool, connection: &Connection) -> Vec<u8> {

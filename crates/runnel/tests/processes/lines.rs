@@ -100,6 +100,18 @@ async fn consume_and_work_commit_nothing_that_the_reader_of_a_pipe_has_not_come_
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn work_keeps_a_loan_for_a_reader_that_is_busy_beyond_its_deadline() {
+    let cluster = Cluster::start(1);
+    feed(&cluster, lines(2), "send jobs --lines").end().await.ok();
+    let mut child = command(&cluster, "work --raw -n 2").stdout(Stdio::piped()).spawn().unwrap();
+    let (mut pipe, mut taken) = (child.stdout.take().unwrap(), String::new());
+    until("the pipe has something", async || rustix::io::ioctl_fionread(&pipe).unwrap() > 0).await;
+    tokio::time::sleep(std::time::Duration::from_secs(33)).await;
+    pipe.read_to_string(&mut taken).unwrap();
+    assert_eq!((child.wait().unwrap().success(), taken), (true, lines(2)));
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn lines_wait_for_a_quota_that_passes_within_the_deadline() {
     let (guarded, grants) = (Guarded::start(1, &[]), [on_prefix(Action::Send, "default", "")]);
     let send = async |name: &str, quota, input: String| {
