@@ -970,3 +970,9 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [4738](4738-a-chat-dropped-an-unsent-message.md) `useRunnelChat` dropped an unsent message.
 - [4739](4739-an-unsent-approval-could-not-be-taken-back.md) An unsent approval could not be taken back.
 - [4740](4740-the-next-js-chat-hid-refunds-and-failures.md) The Next.js chat hid refunds and failures.
+- [4800](4800-work-printed-one-job-for-ever.md) `work` printed one job for ever.
+- [4801](4801-a-quiet-writer-was-forgotten.md) A quiet writer was forgotten.
+- [4802](4802-a-slow-read-cost-a-holder-its-hold.md) A slow read cost a holder its hold.
+- [4803](4803-a-slow-read-cost-a-worker-its-loan.md) A slow read cost a worker its loan.
+- [4804](4804-an-abandoned-read-held-back-sends.md) An abandoned read held back sends.
+- [4805](4805-a-far-caller-s-batch-got-408.md) A far caller's batch got 408.

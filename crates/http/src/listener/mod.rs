@@ -53,7 +53,7 @@ const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
 const LAST_HANDSHAKES: Duration = Duration::from_millis(200);
 /// What may arrive of a request's body beyond what has been read of it. The connection's window has this for every request,
 /// so a body that is not being read holds up no other.
-const REQUEST_WINDOW_BYTES: u32 = 64 << 10;
+pub const REQUEST_WINDOW_BYTES: u32 = 64 << 10;
 const HTTP2: &[u8] = b"h2";
 
 /// Answers a request, which has its [`Exchange`] among its extensions.

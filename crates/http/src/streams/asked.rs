@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use axum::http::request::Parts;
-use axum::http::{HeaderMap, HeaderName, Method, StatusCode, Uri};
+use axum::http::{HeaderMap, HeaderName, Method, StatusCode, Uri, Version};
 use percent_encoding::percent_decode_str;
 use runnel_auth::{Action, Scope};
 use runnel_client::wire::Payer;
@@ -34,6 +34,7 @@ pub enum Family {
 pub struct Asked {
     pub method: Method,
     pub uri: Uri,
+    pub version: Version,
     pub headers: HeaderMap,
     pub family: Family,
     pub caller: Caller,
@@ -48,7 +49,7 @@ pub struct Asked {
 
 impl Asked {
     pub async fn new(head: Parts, streams: &Streams) -> Result<Asked, Problem> {
-        let Parts { method, uri, headers, mut extensions, .. } = head;
+        let Parts { method, uri, version, headers, mut extensions, .. } = head;
         let parameters: Vec<_> =
             form_urlencoded::parse(uri.query().unwrap_or("").as_bytes()).into_owned().collect();
         // An EventSource can't set a header.
@@ -81,6 +82,7 @@ impl Asked {
         Ok(Asked {
             method,
             uri,
+            version,
             headers,
             family,
             caller,

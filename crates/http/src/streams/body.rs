@@ -4,16 +4,17 @@ use std::cmp::Ordering;
 use std::time::Duration;
 
 use axum::body::{Body, BodyDataStream};
-use axum::http::{HeaderMap, StatusCode, header};
+use axum::http::{HeaderMap, StatusCode, Version, header};
 use futures_util::StreamExt;
 use parking_lot::Mutex;
 use runnel_client::limits::MAX_MESSAGE_BYTES;
 use runnel_client::{Bytes, Code, Error, wire};
 use runnel_node::{Shares, SubjectId};
 use tokio::sync::Semaphore;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout, timeout_at};
 
 use crate::Problem;
+use crate::listener::REQUEST_WINDOW_BYTES;
 
 /// The most of a body that is one append. The stock producer ends a batch with the message that takes it past 1 MiB.
 pub const WHOLE_BYTES: usize = 2 * MAX_MESSAGE_BYTES;
@@ -26,6 +27,8 @@ const MODEST_DIVISORS: [usize; 2] = [1_024, 32];
 /// What a message of an array takes beside its bytes, with the copy that is kept for another try.
 const MESSAGE_BYTES: usize = 2 * size_of::<wire::Send>();
 pub const PATIENCE: Duration = Duration::from_secs(30);
+/// An HTTP/2 caller waits a round trip for each window. That is the node's doing, so this much of it does not count.
+const LONGEST_ROUND_TRIP: Duration = Duration::from_millis(600);
 /// So many streaming bodies may finish and store a line without room for it. Otherwise their lines could all wait for each other.
 const OVERDRAFTS: usize = 8;
 
@@ -133,7 +136,7 @@ impl Bodies {
     pub async fn receive(
         &self,
         subject: SubjectId,
-        headers: &HeaderMap,
+        (version, headers): (Version, &HeaderMap),
         body: Body,
         max_bytes: usize,
     ) -> Result<Received<'_>, Problem> {
@@ -143,9 +146,8 @@ impl Bodies {
             return Err(too_large(max_bytes));
         }
         check_codings(headers)?;
-        timeout(PATIENCE, self.gather(subject, body.into_data_stream(), max_bytes))
-            .await
-            .map_err(|_| late())?
+        let per_window = if version == Version::HTTP_2 { LONGEST_ROUND_TRIP } else { Duration::ZERO };
+        self.gather(subject, body.into_data_stream(), max_bytes, per_window).await
     }
 
     /// Room is taken for what has come, and not for what is announced, which costs the caller nothing.
@@ -154,9 +156,14 @@ impl Bodies {
         subject: SubjectId,
         mut pieces: BodyDataStream,
         max_bytes: usize,
+        per_window: Duration,
     ) -> Result<Received<'_>, Problem> {
-        let (mut bytes, mut received) = (Vec::new(), self.nothing(subject));
-        while let Some(piece) = pieces.next().await {
+        let (mut bytes, mut received, began) = (Vec::new(), self.nothing(subject), Instant::now());
+        let due = |bytes: usize| {
+            let excused = per_window * (bytes as u32 / REQUEST_WINDOW_BYTES);
+            (began + excused).min(Instant::now()) + PATIENCE
+        };
+        while let Some(piece) = timeout_at(due(bytes.len()), pieces.next()).await.map_err(|_| late())? {
             let piece = piece.map_err(|_| Problem::bad_request("the body broke off"))?;
             if bytes.len() + piece.len() > max_bytes {
                 return Err(too_large(max_bytes));
@@ -216,8 +223,9 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn one_subjects_stalled_bodies_leave_room_for_anothers() {
         let (bodies, none) = (Bodies::default(), HeaderMap::new());
-        let is_taken =
-            async |subject, body| bodies.receive(SubjectId(subject), &none, body, WHOLE_BYTES).await.is_ok();
+        let is_taken = async |subject, body| {
+            bodies.receive(SubjectId(subject), (Version::HTTP_11, &none), body, WHOLE_BYTES).await.is_ok()
+        };
         let sizes = [MAX_MESSAGE_BYTES; 70].into_iter().chain([BEGINNING_BYTES; 9_000]);
         let mut hogs: Vec<_> = sizes.map(|bytes| Box::pin(is_taken(1, stalled(bytes)))).collect();
         hogs.retain_mut(|hog| hog.now_or_never().is_none());
@@ -237,11 +245,27 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
+    async fn a_far_caller_s_waits_for_its_window_do_not_count() {
+        let (bodies, none) = (Bodies::default(), HeaderMap::new());
+        let is_taken = async |version, round_trip| {
+            let windows = futures_util::stream::iter(0..128).then(move |_| async move {
+                tokio::time::sleep(round_trip).await;
+                Ok::<_, std::io::Error>(vec![0; REQUEST_WINDOW_BYTES as usize])
+            });
+            let body = Body::from_stream(windows);
+            bodies.receive(SubjectId::NO_TOKEN, (version, &none), body, 8 << 20).await.is_ok()
+        };
+        assert!(is_taken(Version::HTTP_2, LONGEST_ROUND_TRIP).await);
+        assert!(!is_taken(Version::HTTP_2, 2 * LONGEST_ROUND_TRIP).await);
+        assert!(!is_taken(Version::HTTP_11, LONGEST_ROUND_TRIP).await);
+    }
+
+    #[tokio::test(start_paused = true)]
     async fn stalled_bodies_keep_out_only_large_ones_and_only_for_a_while() {
         let (bodies, none) = (Bodies::default(), HeaderMap::new());
         let status = async |body| {
             bodies
-                .receive(SubjectId::NO_TOKEN, &none, body, WHOLE_BYTES)
+                .receive(SubjectId::NO_TOKEN, (Version::HTTP_11, &none), body, WHOLE_BYTES)
                 .await
                 .err()
                 .map(|problem| problem.status.as_u16())
@@ -252,8 +276,10 @@ mod tests {
 
         assert_eq!(status(vec![0; BEGINNING_BYTES + 1].into()).await, Some(503));
         assert_eq!(status(vec![0; BEGINNING_BYTES].into()).await, None);
-        let mut array =
-            bodies.receive(SubjectId::NO_TOKEN, &none, "[1,2,3]".into(), WHOLE_BYTES).await.unwrap();
+        let mut array = bodies
+            .receive(SubjectId::NO_TOKEN, (Version::HTTP_11, &none), "[1,2,3]".into(), WHOLE_BYTES)
+            .await
+            .unwrap();
         assert!(array.make_room_for(3).is_ok() && array.make_room_for(4_000).is_err());
         for hog in hogs {
             assert_eq!(hog.await, Some(408));

@@ -20,8 +20,10 @@ pub async fn create(streams: &Streams, asked: &Asked, body: Body) -> Result<Resp
     let channel = asked.channel(Action::Send)?;
     preconditions::allow_only(&asked.headers, &[header::IF_NONE_MATCH])?;
     let required = Required::of(asked)?;
-    let mut body =
-        streams.bodies.receive(asked.caller.subject_id(), &asked.headers, body, body::WHOLE_BYTES).await?;
+    let mut body = streams
+        .bodies
+        .receive(asked.caller.subject_id(), (asked.version, &asked.headers), body, body::WHOLE_BYTES)
+        .await?;
     if extensions::lists_messages(asked)? && !body.bytes.is_empty() {
         return Err(Problem::bad_request("a PUT can't take a body with format=messages; POST the messages"));
     }
@@ -59,7 +61,10 @@ pub async fn append(streams: &Streams, asked: &Asked, body: Body) -> Result<Resp
     let is_json = terms::content_type(asked).is_ok_and(|it| it.is_some_and(json::is_json));
     let may_have_parts = is_json && !extensions::lists_messages(asked)?;
     let max_bytes = if may_have_parts { parts::BODY_BYTES } else { body::WHOLE_BYTES };
-    let mut body = streams.bodies.receive(asked.caller.subject_id(), &asked.headers, body, max_bytes).await?;
+    let mut body = streams
+        .bodies
+        .receive(asked.caller.subject_id(), (asked.version, &asked.headers), body, max_bytes)
+        .await?;
     let is_list = extensions::lists_messages(asked)? && !body.bytes.is_empty();
     let terms = terms::of_post(asked, required, !is_list && !body.bytes.is_empty())?;
     let posted = Posted::new(asked.family, &terms, !body.bytes.is_empty());

@@ -66,8 +66,10 @@ async fn receive_and_append(streams: &Streams, asked: &Asked, body: Body) -> Res
     asked.check_batch_head()?;
     asked.check_sends_anywhere()?;
     let began = Instant::now();
-    let mut body =
-        streams.batches.receive(asked.caller.subject_id(), &asked.headers, body, MAX_BYTES).await?;
+    let mut body = streams
+        .batches
+        .receive(asked.caller.subject_id(), (asked.version, &asked.headers), body, MAX_BYTES)
+        .await?;
     let (received, bytes) = (Instant::now(), body.bytes.clone());
     let mut batch = Batch::read(streams, asked, &bytes, &mut body).await?;
     asked.caller.confirm()?;
