@@ -42,15 +42,21 @@ func TestStartsShareOneEntryAndOutliveItsDamage(t *testing.T) {
 	if _, second := entry(); !os.SameFile(first, second) {
 		t.Error("the entry was made again")
 	}
-	// Wazero's own check does not cover these bytes.
-	damaged, err := os.ReadFile(path)
-	check(t, err)
-	clear(damaged[4096:8192])
-	check(t, os.WriteFile(path, damaged, 0o600))
-	start()
-	path, _ = entry()
-	if now, _ := os.ReadFile(path); bytes.Equal(now, damaged) {
-		t.Error("the damaged entry is still there")
+	for _, isCut := range []bool{false, true} {
+		damaged, err := os.ReadFile(path)
+		check(t, err)
+		if isCut {
+			damaged = damaged[:len(damaged)/2]
+		} else {
+			// Wazero's own check does not cover these bytes.
+			clear(damaged[4096:8192])
+		}
+		check(t, os.WriteFile(path, damaged, 0o600))
+		start()
+		path, _ = entry()
+		if now, _ := os.ReadFile(path); bytes.Equal(now, damaged) {
+			t.Error("the damaged entry is still there")
+		}
 	}
 }
 

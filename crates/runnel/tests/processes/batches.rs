@@ -94,8 +94,10 @@ fn each_line_ends_as_a_post_of_its_own_would() {
     // Each batch begins behind the line at which the one before it has stopped.
     let mut together = Vec::new();
     while together.len() < lines.len() {
-        let answer =
-            outcomes(&request(http[1], BATCH, &[], &text(lines[together.len()..].to_vec())).unwrap().body);
+        let rest = &lines[together.len()..];
+        let status = if singles[together.len()..].iter().all(|it| it.status < 300) { 200 } else { 422 };
+        let answer = outcomes(&expect(status, http[1], BATCH, &[], &text(rest.to_vec())).body);
+        assert_eq!(answer.len(), rest.len());
         let (own, behind) = answer
             .split_at(statuses(&answer).iter().position(|&it| it > 299).map_or(answer.len(), |at| at + 1));
         assert!(statuses(behind).iter().all(|status| [400, 424].contains(status)), "{behind:?}");
@@ -376,7 +378,8 @@ async fn all_batches_together_have_a_bound() {
     let (refused, taken): (Vec<_>, Vec<_>) = answers.into_iter().partition(|answer| answer.status == 503);
     assert!(!refused.is_empty() && refused.into_iter().all(|answer| code(answer) == "OVERLOADED"));
     for answer in taken {
-        assert!(statuses(&outcomes(&answer.body)).iter().all(|status| [424, 503, 504].contains(status)));
+        let statuses = statuses(&outcomes(&answer.body));
+        assert!(statuses[0] != 424 && statuses.iter().all(|status| [424, 503, 504].contains(status)));
     }
     cluster.others(NodeId(1)).into_iter().for_each(|node| cluster.resume(node).unwrap());
     until("a batch is taken again", async || post().status == 200).await;
