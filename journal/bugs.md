@@ -976,3 +976,5 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [4803](4803-a-slow-read-cost-a-worker-its-loan.md) A slow read cost a worker its loan.
 - [4804](4804-an-abandoned-read-held-back-sends.md) An abandoned read held back sends.
 - [4805](4805-a-far-caller-s-batch-got-408.md) A far caller's batch got 408.
+- [4517](4517-a-backup-had-damage-repaired-singly.md) A backup had damage repaired one message at a time.
+- [4518](4518-three-faults-in-the-fixes-of-erasure.md) Three faults in the fixes of erasure.
