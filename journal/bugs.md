@@ -971,3 +971,8 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [4739](4739-an-unsent-approval-could-not-be-taken-back.md) An unsent approval could not be taken back.
 - [4740](4740-the-next-js-chat-hid-refunds-and-failures.md) The Next.js chat hid refunds and failures.
 - [4517](4517-a-backup-had-damage-repaired-singly.md) A backup had damage repaired one message at a time.
+- [4575](4575-a-restore-over-staging-stopped-production.md) A restore that named only a staging cluster stopped the cluster whose archive it had used.
+- [4576](4576-an-erasure-s-timeout-blocked-earlier-backups.md) An erasure that ended between its manifest and its names blocked every earlier backup.
+- [4577](4577-an-unreadable-salvage-record-stopped-backups.md) One file in `salvages/` that could not be opened stopped every online backup.
+- [4578](4578-a-backup-of-folders-revived-expired-channels.md) A backup of stopped folders had channels that had expired in a quiet shard.
+- [4579](4579-an-interrupted-backup-filled-the-archive.md) An interrupted backup kept the room that the next one needed, and no prune removed it.

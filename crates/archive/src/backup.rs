@@ -21,7 +21,7 @@ pub fn back_up(folders: &[PathBuf], to: &Location, options: BackupOptions, now: 
     }
     let (archive, mut left_out) = (Archive::open_or_create(to)?, Vec::new());
     loop {
-        let error = match write(&sources, &archive, options, now) {
+        let error = match write(&sources, &archive, options.clone(), now) {
             Ok(mut taken) => {
                 taken.left_out.append(&mut left_out);
                 return Ok(taken);
@@ -65,7 +65,12 @@ fn write(sources: &[Source], archive: &Archive, options: BackupOptions, now: u64
         };
         let Some((best, others)) = gathered.copies(shard).split_first() else { return Ok(missing) };
         let written = write_shard(&draft, missing, &best.reader.summary, &mut StoppedShard { best, others })?;
-        Ok(ShardManifest { may_be_behind: gathered.may_be_behind(shard), ..written })
+        // Backups are ordered by their logs, and a later one may have only folders that were stopped sooner.
+        Ok(ShardManifest {
+            may_be_behind: gathered.may_be_behind(shard),
+            time: best.last_entry_at,
+            ..written
+        })
     });
     let mut records_salvages = true;
     for source in sources {

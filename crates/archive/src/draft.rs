@@ -12,18 +12,19 @@ use runnel_proto::wire::Cluster;
 use crate::archive::{IdentityTag, backup_folder, backup_number, backup_of, manifest_file};
 use crate::catalog::Catalog;
 use crate::cold::PackCopies;
-use crate::erasures::last_erasure_number;
-use crate::format::{Manifest, ShardManifest};
+use crate::draft_lock::{DraftLock, remove_interrupted};
+use crate::erasures::{self, last_erasure_number};
+use crate::format::{Manifest, Names, ShardManifest};
 use crate::ordering::{why_older, why_refused};
 use crate::{Archive, Error, earlier_releases};
 
 /// How a backup is taken, from whatever source.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub struct BackupOptions {
     /// Copies every message, also those that the archive has.
     pub is_full: bool,
-    /// See [`Manifest::follows_erasure`].
-    pub follows_erasure: bool,
+    /// The backup is an erasure's, which takes these channels out of all earlier ones.
+    pub erased: Option<Names>,
 }
 
 /// A backup that has been written. Its manifest says what it lacks.
@@ -54,6 +55,7 @@ pub struct Draft<'a> {
     files: AtomicU32,
     written_bytes: AtomicU64,
     may_have_manifest: bool,
+    lock: Option<DraftLock>,
 }
 
 impl<'a> Draft<'a> {
@@ -64,6 +66,7 @@ impl<'a> Draft<'a> {
         options: BackupOptions,
         now: u64,
     ) -> Result<Draft<'a>, Error> {
+        remove_interrupted(archive);
         let catalog = Catalog::read(archive)?;
         refuse(
             archive,
@@ -81,7 +84,7 @@ impl<'a> Draft<'a> {
         let last_number = catalog.folders().last().and_then(|name| backup_number(name));
         let number = last_number.max(last_erasure_number(archive)?).unwrap_or(0) + 1;
         let time = humantime::format_rfc3339_seconds(UNIX_EPOCH + Duration::from_millis(now));
-        Ok(Draft {
+        let mut draft = Draft {
             archive,
             cold_packs: PackCopies::new(
                 cluster,
@@ -101,7 +104,10 @@ impl<'a> Draft<'a> {
             files: AtomicU32::new(0),
             written_bytes: AtomicU64::new(0),
             may_have_manifest: false,
-        })
+            lock: None,
+        };
+        draft.lock = DraftLock::take(archive, &draft.name);
+        Ok(draft)
     }
 
     /// The copy whose extents the shard with these hashes may share. It is empty if there is none.
@@ -170,13 +176,17 @@ impl<'a> Draft<'a> {
         for file in manifest.files() {
             sizes.remove(&file.name);
         }
+        // The lock's file is among these, so a backup that loses its manifest never passes for an interrupted one.
         objects.remove(sizes.into_keys().filter(|file| backup_of(file) == self.name).collect())?;
 
         for shard in &mut manifest.shards {
             shard.branch = 1;
         }
-        manifest.follows_erasure = self.options.follows_erasure;
-        if manifest.follows_erasure || manifest.cluster.stamp() > FIRST_ROLLING_FORMAT {
+        // The names come first, since the manifest without them would block every earlier backup.
+        if let Some(names) = self.options.erased.take() {
+            manifest.follows_erasure = true;
+            erasures::write_record(self.archive, &catalog, &self.name, names, manifest.cluster.stamp())?;
+        } else if manifest.cluster.stamp() > FIRST_ROLLING_FORMAT {
             earlier_releases::shut_out(self.archive, &catalog)?;
         }
         // An upload that has failed may still take effect, and the manifest must then find its files.
@@ -194,6 +204,8 @@ impl<'a> Draft<'a> {
 
 impl Drop for Draft<'_> {
     fn drop(&mut self) {
+        // NFS removes no folder that has an open file.
+        self.lock = None;
         if !self.may_have_manifest {
             let _ = self.archive.objects.remove_folder(&backup_folder(&self.name));
         }

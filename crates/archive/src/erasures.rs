@@ -1,8 +1,8 @@
 //! What an operator has had erased, and which backups that covers.
 //!
 //! A channel that a later backup lacks may have been deleted, have expired or have been lost, and no archive can tell which. So a
-//! restore leaves out only what an erasure has **named**. `cluster erase` takes a backup whose manifest says that it follows an
-//! erasure, and then writes the [`Erasure`] under that backup's name. While the names are missing or damaged, as they are for
+//! restore leaves out only what an erasure has **named**. `cluster erase` takes a backup, and writes the [`Erasure`] under its
+//! name just before the manifest, which says that it follows an erasure. While the names are missing or damaged, as they are for
 //! every erasure of formats 6 and 7, a restore of an earlier backup is refused.
 
 use std::collections::BTreeMap;
@@ -42,7 +42,7 @@ impl Erased {
 pub struct Erasures(BTreeMap<String, Option<Erasure>>);
 
 impl Erasures {
-    /// Call it after [`Catalog::read`], since a record is written after its backup.
+    /// Call it after [`Catalog::read`], so that no listed backup is newer than the records.
     pub fn read(archive: &Archive) -> Result<Erasures, Error> {
         let names = archive.objects.children(ERASURES)?.into_iter().filter(|it| backup_number(it).is_some());
         let records = names.map(|name| Ok((name.clone(), read_record(archive, &name)?)));
@@ -107,12 +107,27 @@ pub fn record_erasure(archive: &Archive, backup: &str, names: Names) -> Result<(
         Some(None) => archive.objects.remove(vec![record_file(backup)])?,
         None => {}
     }
+    write_record(archive, &catalog, backup, names, FIRST_ROLLING_FORMAT)
+}
+
+/// Writes the record of an erasure's backup, which need not have its manifest yet. The record has at least this format.
+pub fn write_record(
+    archive: &Archive,
+    catalog: &Catalog,
+    backup: &str,
+    names: Names,
+    format: u32,
+) -> Result<(), Error> {
     let outdated = catalog.backups.iter().filter(|it| it.state == State::Outdated && precedes(it, backup));
     let covered_backups = outdated.map(|it| it.name.clone()).collect();
     let record = Erasure { id: rand::random(), backup: backup.into(), names, covered_backups };
-    earlier_releases::shut_out(archive, &catalog)?;
+    earlier_releases::shut_out(archive, catalog)?;
     let formats = catalog.backups.iter().flat_map(|it| &it.outline).map(|it| it.cluster.stamp());
-    archive.write_sealed(&record_file(backup), &record, formats.fold(FIRST_ROLLING_FORMAT, u32::max))
+    archive.write_sealed(
+        &record_file(backup),
+        &record,
+        formats.fold(format.max(FIRST_ROLLING_FORMAT), u32::max),
+    )
 }
 
 /// The highest number of an erasure's backup, which may have been lost. No new backup may take a number that an erasure covers.

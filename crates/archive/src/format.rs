@@ -6,7 +6,8 @@
 //! backups/NAME/SHARD-N.pack      blobs, each of an extent: consecutive messages of one life, with no channel's name
 //! backups/NAME/PACK.cold         a copy of a pack of cold history, whose extents are named by the records
 //! backups/NAME/damaged           empty: the last `verify` has found damage
-//! erasures/NAME                  a sealed Erasure, for which that backup was taken
+//! backups/NAME/unfinished        in a folder only: the command that is writing this backup has a lock on it
+//! erasures/NAME                  a sealed Erasure, for which that backup was taken. It is written just before the manifest
 //! salvages/ID-EPOCH-N            a sealed Salvage of the cluster with that identity. The highest N is the latest
 //! plans/ID                       a sealed Plan
 //! plans/ID.CLAIM.node-N          empty: that plan has restored that node, in the folder with this random number if it has one
@@ -262,6 +263,9 @@ pub struct Plan {
     /// Damaged extents, whose messages are restored as tombstones.
     #[prost(message, repeated, tag = "11")]
     pub lost_extents: Vec<Blob>,
+    /// The replaced clusters that the operator has named. The restored nodes call only those.
+    #[prost(fixed64, repeated, tag = "12")]
+    pub named_ids: Vec<u64>,
 }
 
 /// What an operator has had erased from some backups.

@@ -22,6 +22,7 @@ mod cold;
 mod comparison;
 mod cut;
 mod draft;
+mod draft_lock;
 mod earlier_releases;
 mod erasures;
 mod error;

@@ -79,7 +79,7 @@ pub fn back_up_cluster(
     options: BackupOptions,
     set_backed_up_at: impl Fn(u64) -> Option<Arc<Cluster>>,
 ) -> Result<Taken, Error> {
-    let (epoch, begun_salvage) = (source.description.epoch, archive.unfinished_salvage(&source.description)?);
+    let (epoch, begun_salvage) = (source.description.epoch, archive.unfinished_salvage(&source.description));
     // A cut keeps other backups out, so the one that this builds on stays the newest, which no prune removes.
     let (mut cut, mut cuts) = (source.cut()?, 1);
     let draft = Draft::begin(archive, &source.description, options, cut.taken_at)?;
@@ -97,7 +97,8 @@ pub fn back_up_cluster(
     }
     if let Some(number) = begun_salvage.filter(|_| cut.has_heard_all && taken.manifest.cluster.epoch == epoch)
     {
-        archive.call_off_salvage(&taken.manifest.cluster, number)?;
+        // The backup is whole without this, and the next one tries again.
+        _ = archive.call_off_salvage(&taken.manifest.cluster, number);
     }
     Ok(taken)
 }

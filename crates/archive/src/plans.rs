@@ -96,6 +96,7 @@ pub fn plan(
         lost_blocks: damage.lost_blocks.clone(),
         lost_extents: damage.lost_extents.clone(),
         home: Some(archive.home()?),
+        named_ids: options.replaces,
     };
     restore_packs(archive, &Selection::of(archive, &plan, erased)?, &plan, &damage)?;
     archive.write_sealed(&plan_file(&plan.name()), &plan, plan.cluster.stamp()).map_err(|error| {

@@ -69,6 +69,7 @@ pub fn restore(archive: &Archive, plan: &Plan, address: &str, data: &Path) -> Re
         address: member.address.clone(),
         cluster: Some(plan.cluster.clone()),
         replaced_addresses: replaced_addresses(archive, &catalog, plan)?,
+        named_ids: plan.named_ids.clone(),
         ..Identity::default()
     };
 
@@ -92,11 +93,11 @@ pub fn restore(archive: &Archive, plan: &Plan, address: &str, data: &Path) -> Re
     clean_up().and_then(|()| sync_folder(data))
 }
 
-/// Where the archive knows of nodes of the clusters that a plan replaces.
+/// Where the archive knows of nodes of the clusters that the operator has named as replaced.
 fn replaced_addresses(archive: &Archive, catalog: &Catalog, plan: &Plan) -> Result<Vec<String>, Error> {
     let (plans, backups) = (archive.plans()?.intact, catalog.backups.iter().flat_map(|it| &it.outline));
     let clusters = backups.map(|it| &it.cluster).chain(plans.iter().map(|it| &it.cluster));
-    let members = clusters.filter(|it| plan.cluster.replaced_ids.contains(&it.id)).flat_map(|it| &it.members);
+    let members = clusters.filter(|it| plan.named_ids.contains(&it.id)).flat_map(|it| &it.members);
     let addresses = BTreeSet::from_iter(members.map(|member| member.address.clone()));
     Ok(addresses.into_iter().filter(|address| plan.cluster.member_at(address).is_none()).collect())
 }

@@ -4,8 +4,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use runnel_engine::offline::{LogOutline, StoppedNode};
+use runnel_model::ids::ReplicaId;
+use runnel_model::notes::Measured;
 use runnel_model::summary::{LogEnd, Summary};
 use runnel_proto::wire::{Cluster, Shard};
 use runnel_proto::{NodeId, ShardId};
@@ -80,6 +83,11 @@ impl Source {
 pub struct ShardCopy<'a> {
     pub folder: &'a Path,
     pub reader: SpaceReader,
+    /// The time of its last entry. That of the reader's summary may be later.
+    pub last_entry_at: u64,
+    replica: ReplicaId,
+    /// The last time at which its node is known to have run.
+    ran_at: Measured,
 }
 
 /// What some folders have together.
@@ -105,6 +113,7 @@ impl<'a> Gathered<'a> {
             copies.sort_by_key(|copy| std::cmp::Reverse(LogEnd::of(&copy.reader.summary)));
         }
         gathered.update_description();
+        gathered.pass_quiet_time();
         Ok(gathered)
     }
 
@@ -131,8 +140,16 @@ impl<'a> Gathered<'a> {
             committed: LogOutline::surely_committed,
             now,
         };
-        for (shard, _, reader) in replay.apply(opened, node).map_err(Error::folder(&source.path))? {
-            self.copies.entry(shard).or_default().push(ShardCopy { folder: &source.path, reader });
+        let ran_at = node.ran_at;
+        for (shard, replica, reader) in replay.apply(opened, node).map_err(Error::folder(&source.path))? {
+            let copy = ShardCopy {
+                folder: &source.path,
+                last_entry_at: reader.summary.time,
+                reader,
+                replica,
+                ran_at,
+            };
+            self.copies.entry(shard).or_default().push(copy);
         }
         Ok(())
     }
@@ -154,6 +171,25 @@ impl<'a> Gathered<'a> {
             let is_pending =
                 nearest.is_some_and(|(id, summary)| id != shard.id && summary.covers(shard.first_hash));
             self.cluster.shards[place].is_pending = is_pending;
+        }
+    }
+
+    /// A quiet shard logs the time seldom, so its state still has what has expired since. This moves each shard on to the last time
+    /// at which most of its voters were running. Their folders have every entry that had been committed by then.
+    fn pass_quiet_time(&mut self) {
+        for shard in Vec::from_iter(self.copies.keys().copied().filter(|&it| !self.may_be_behind(it))) {
+            let copies = self.copies.get_mut(&shard).expect("it is a key");
+            let summary = &copies[0].reader.summary;
+            let ran_at = |voter: u64| {
+                let own = copies.iter().filter(|copy| copy.replica.0 == voter);
+                own.map(|copy| copy.ran_at.time_for(summary)).max().unwrap_or(0)
+            };
+            let times = summary.majorities().map(|voters| reached_by_most(voters.map(ran_at).collect()));
+            if let Some(time) = times.into_iter().min().filter(|&time| time > summary.time) {
+                let summary = Arc::make_mut(&mut copies[0].reader.summary);
+                summary.topics.iter_mut().for_each(|eras| _ = eras.stats.pass(time));
+                summary.time = time;
+            }
         }
     }
 
@@ -203,11 +239,28 @@ impl<'a> Gathered<'a> {
     }
 }
 
+/// The latest time that more than half of these have reached.
+fn reached_by_most(mut times: Vec<u64>) -> u64 {
+    times.sort_unstable();
+    times.iter().nth_back(times.len() / 2).copied().unwrap_or(0)
+}
+
 /// A shard may have logged a change of topics that the description lacks.
 pub fn adopt_newer_topics(cluster: &mut Cluster, summary: &Summary) {
     if summary.topics_version > cluster.topics_version {
         cluster.set_topics(summary.topics.iter().map(|eras| eras.topic().clone()).collect());
         cluster.topics_version = summary.topics_version;
         cluster.version = cluster.version.max(summary.topics_version);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_shard_s_time_passes_only_as_far_as_most_of_its_voters_have_run() {
+        let times = [vec![7], vec![9, 7], vec![9, 0, 7], vec![0, 9, 0]];
+        assert_eq!(times.map(reached_by_most), [7, 7, 7, 0]);
     }
 }

@@ -123,53 +123,73 @@ impl Archive {
     pub fn record_salvage(&self, before: &Cluster, salvaged: Option<&Cluster>) -> Result<(), Error> {
         // Reading the manifests proves the key.
         Catalog::read(self)?;
-        let number = self.last_salvage(before)?.map_or(0, |(last, _)| last + 1);
+        let number = self.last_salvage(before)?.map_or(0, |last| last + 1);
         self.write_salvage(before, number, salvaged)
     }
 
     /// The number of the cluster's last record in its present epoch, if that is of a salvage which was begun and not finished.
-    pub(crate) fn unfinished_salvage(&self, cluster: &Cluster) -> Result<Option<u64>, Error> {
-        Ok(self.last_salvage(cluster)?.filter(|(_, it)| !it.is_finished).map(|(number, _)| number))
+    /// `None` also if the record can't be read just now, which must not stop a backup.
+    pub(crate) fn unfinished_salvage(&self, cluster: &Cluster) -> Option<u64> {
+        let number = self.last_salvage(cluster).ok()??;
+        let record = self.read_salvage(cluster.id, cluster.epoch, number).ok()?;
+        (!record.is_finished).then_some(number)
     }
 
     /// Records that the salvage with this number was never ordered, since every member has been seen in its epoch since.
     pub(crate) fn call_off_salvage(&self, cluster: &Cluster, number: u64) -> Result<(), Error> {
-        match self.unfinished_salvage(cluster)? == Some(number) {
+        match self.unfinished_salvage(cluster) == Some(number) {
             true => self.write_salvage(cluster, number + 1, Some(cluster)),
             false => Ok(()),
         }
     }
 
-    fn last_salvage(&self, cluster: &Cluster) -> Result<Option<(u64, Salvage)>, Error> {
-        Ok(self.salvages()?.remove(&(cluster.id, cluster.epoch)).and_then(|mut records| records.pop_last()))
+    /// The number of the cluster's last record in its present epoch.
+    fn last_salvage(&self, cluster: &Cluster) -> Result<Option<u64>, Error> {
+        let own = self
+            .list_salvages()?
+            .into_iter()
+            .filter(|&(id, epoch, _)| (id, epoch) == (cluster.id, cluster.epoch));
+        Ok(own.map(|(.., number)| number).max())
     }
 
     fn write_salvage(&self, before: &Cluster, number: u64, after: Option<&Cluster>) -> Result<(), Error> {
         let (cluster_id, epoch, version) = (before.id, before.epoch, after.unwrap_or(before).version);
         let record = Salvage { cluster_id, epoch, version, is_finished: after.is_some() };
-        self.write_sealed(
-            &format!("{SALVAGES}/{cluster_id:016x}-{epoch:016x}-{number:x}"),
-            &record,
-            before.stamp(),
-        )
+        self.write_sealed(&salvage_file(cluster_id, epoch, number), &record, before.stamp())
     }
 
-    /// A damaged record counts as that of an unfinished salvage. So does one that an earlier release has written without the
-    /// archive's key.
     pub(crate) fn salvages(&self) -> Result<Salvages, Error> {
         let mut salvages = Salvages::new();
-        for name in self.objects.children(SALVAGES)? {
-            let numbers = Vec::from_iter(name.split('-').map(|part| u64::from_str_radix(part, 16)));
-            let [Ok(cluster_id), Ok(epoch), Ok(number)] = numbers[..] else { continue };
-            let record = match self.read_record::<Salvage>(&format!("{SALVAGES}/{name}")) {
-                Ok(record) if (record.cluster_id, record.epoch) == (cluster_id, epoch) => record,
-                Ok(_) | Err(Error::Damaged { .. } | Error::OtherKey(_)) => {
-                    Salvage { cluster_id, epoch, ..Salvage::default() }
-                }
-                Err(error) => return Err(error),
-            };
+        for (cluster_id, epoch, number) in self.list_salvages()? {
+            let record = self.read_salvage(cluster_id, epoch, number)?;
             salvages.entry((cluster_id, epoch)).or_default().insert(number, record);
         }
         Ok(salvages)
     }
+
+    /// Each record's cluster, epoch and number.
+    fn list_salvages(&self) -> Result<Vec<(u64, u64, u64)>, Error> {
+        let parse = |name: &String| {
+            let numbers = Vec::from_iter(name.split('-').map(|part| u64::from_str_radix(part, 16)));
+            let [Ok(cluster_id), Ok(epoch), Ok(number)] = numbers[..] else { return None };
+            Some((cluster_id, epoch, number))
+        };
+        Ok(self.objects.children(SALVAGES)?.iter().filter_map(parse).collect())
+    }
+
+    /// A damaged record counts as that of an unfinished salvage. So does one that an earlier release has written without the
+    /// archive's key.
+    fn read_salvage(&self, cluster_id: u64, epoch: u64, number: u64) -> Result<Salvage, Error> {
+        match self.read_record::<Salvage>(&salvage_file(cluster_id, epoch, number)) {
+            Ok(record) if (record.cluster_id, record.epoch) == (cluster_id, epoch) => Ok(record),
+            Ok(_) | Err(Error::Damaged { .. } | Error::OtherKey(_)) => {
+                Ok(Salvage { cluster_id, epoch, ..Salvage::default() })
+            }
+            Err(error) => Err(error),
+        }
+    }
+}
+
+fn salvage_file(cluster_id: u64, epoch: u64, number: u64) -> String {
+    format!("{SALVAGES}/{cluster_id:016x}-{epoch:016x}-{number:x}")
 }

@@ -9,16 +9,17 @@
 //! other messages. So the entries that may not be committed get a generation of their own, in which no reader has ever been.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use bytes::Bytes;
 use runnel_cluster::control;
 use runnel_cluster::control::salvage;
 pub use runnel_cluster::control::salvage::{GENERATION, GENERATION_LEAP};
 use runnel_model::codec::Malformed;
-use runnel_model::config::Config;
+use runnel_model::config::{Boot, Config};
 use runnel_model::counters::Counters;
 use runnel_model::ids::{LogTime, ReplicaId, SpaceId};
-use runnel_model::notes::{Identity, Note, Witnessed};
+use runnel_model::notes::{Identity, Measured, Note, Witnessed};
 use runnel_model::storage::{Changes, EntryHeader, Log, Records, Recovered};
 use runnel_model::summary::{LogEnd, Summary};
 use runnel_model::time::Instant;
@@ -41,10 +42,12 @@ pub struct StoppedNode {
     pub own_mark: Witnessed,
     /// How far it knows other nodes' disks to have got.
     pub witnessed: Vec<Witnessed>,
+    /// The last time at which it is known to have run.
+    pub ran_at: Measured,
 }
 
 impl StoppedNode {
-    /// Recovers as the node's own start would.
+    /// Recovers as the node's own start would, after a reboot.
     pub fn recover(
         cluster: Cluster,
         node: NodeId,
@@ -52,7 +55,15 @@ impl StoppedNode {
         recovered: Recovered,
     ) -> Result<StoppedNode, StartError> {
         let (config, now) = (Config::default(), Instant::ZERO);
-        let start = Start { config, cluster, node, disk, seed: disk, now, boot: None };
+        let start = Start {
+            config,
+            cluster,
+            node,
+            disk,
+            seed: disk,
+            now,
+            boot: Some(Boot { id: 0, uptime_at_zero: Duration::ZERO }),
+        };
         let mut node = Node::start(start, recovered)?.into_stopped();
         node.replicas.retain(|replica| replica.log.end().index != 0);
         Ok(node)

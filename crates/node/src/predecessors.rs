@@ -12,6 +12,8 @@ use std::time::Duration;
 use crossbeam_channel::{Receiver, RecvTimeoutError, Sender};
 use parking_lot::Mutex;
 use runnel_cluster::identity::ClusterIdentity;
+use runnel_proto::wire::Cluster;
+use runnel_store::Identity;
 use runnel_tls::Credentials;
 
 use crate::greeting::Greeting;
@@ -35,16 +37,18 @@ struct Caller {
     ended: Receiver<()>,
 }
 
-/// Tells every node at these addresses that `identity` has replaced it, if that is so.
+/// Tells the nodes of the clusters that the folder's restore has named that `cluster` has replaced them.
 pub fn keep_calling(
-    addresses: &[String],
-    identity: ClusterIdentity,
+    folder: &Identity,
+    cluster: &Cluster,
     own_ip: IpAddr,
     tls: Option<Arc<Credentials>>,
 ) -> io::Result<Calls> {
+    // A restore also succeeds the other clusters of its archive, which may be in service elsewhere.
+    let identity = ClusterIdentity { replaced_ids: folder.named_ids.clone(), ..cluster.into() };
     let (end, ended) = crossbeam_channel::bounded(0);
     let caller = Arc::new(Caller { identity, own_ip, tls, addresses: Mutex::default(), ended });
-    addresses.iter().try_for_each(|address| caller.add(address))?;
+    folder.replaced_addresses.iter().try_for_each(|address| caller.add(address))?;
     Ok(Calls { _end: end })
 }
 

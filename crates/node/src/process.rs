@@ -138,8 +138,7 @@ impl<'a> Process<'a> {
         let (listener, folder, config) = (self.listener.try_clone()?, self.folder, self.config);
         let (to_remember, changes) = crossbeam_channel::unbounded();
         let own_ip = listener.local_addr()?.ip();
-        let replaced = &identity.replaced_addresses;
-        let _calls = predecessors::keep_calling(replaced, (&latest).into(), own_ip, config.tls.clone())?;
+        let _calls = predecessors::keep_calling(&identity, &latest, own_ip, config.tls.clone())?;
         let mut membership = Membership::new(config, node, own_ip, latest, to_remember, run, self.began);
         let stamp = membership.stamp.clone();
         let remember = || {

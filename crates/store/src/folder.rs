@@ -77,6 +77,9 @@ pub struct Identity {
     /// The addresses of the nodes that a restore has replaced with this one's cluster.
     #[prost(string, repeated, tag = "8")]
     pub replaced_addresses: Vec<String>,
+    /// The clusters that the operator of that restore has named. A node of any other at those addresses is left alone.
+    #[prost(fixed64, repeated, tag = "9")]
+    pub named_ids: Vec<u64>,
 }
 
 impl Identity {

@@ -7,6 +7,7 @@ The trigger: the disks are nearly full. With CONTROL=1 the same messages lie on 
 
 import asyncio
 import itertools
+import json
 import os
 import time
 
@@ -51,5 +52,6 @@ for words in (
     result = cluster.cli(*words)
     say(result.stderr.splitlines()[-1:])
     ends.append(result.returncode)
-backups = len(cluster.cli("backup", "list", archive, check=True).stdout.splitlines()) - 1
+listed = cluster.cli("backup", "list", archive, "--json", check=True).stdout.splitlines()
+backups = [json.loads(line)["state"] for line in listed].count("complete") - 1
 judge(backups == 2, f"The backup and the erase ended with {ends}, and have added {backups} of 2 backups.")

@@ -212,6 +212,7 @@ impl Node {
         let own_mark = Witnessed { node: self.view.node.0, mark: self.witnessing.at_start() };
         let others = self.witnessing.others.iter();
         let witnessed = others.map(|(node, disk)| Witnessed { node: node.0, mark: disk.recorded }).collect();
-        StoppedNode { cluster: self.view.cluster, replicas, next_space, own_mark, witnessed }
+        let ran_at = self.view.clock.before_gap;
+        StoppedNode { cluster: self.view.cluster, replicas, next_space, own_mark, witnessed, ran_at }
     }
 }

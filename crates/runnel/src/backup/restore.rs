@@ -166,8 +166,8 @@ impl Choice {
                 manifest.cluster.members.iter().map(|it| printable(it.address.as_bytes()).to_string()),
             );
             note!(
-                "The new cluster REPLACES cluster {}, whose nodes were at {}. The restored nodes keep calling those \
-                 addresses. Any of its nodes that they reach stops for good, and its clients end.",
+                "The new cluster REPLACES cluster {}, whose nodes were at {}. Any of those nodes that meets it stops for \
+                 good, and its clients end. The restored nodes call only the cluster that --replace has named.",
                 ids.join(", "),
                 nodes.join(", ")
             );

@@ -6,7 +6,7 @@ use std::process::ExitCode;
 use std::sync::Mutex;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use bytesize::ByteSize;
 use runnel_archive::format::Names;
 use runnel_archive::{Archive, BackupOptions, Error, Location, Progress, RunningCluster, State, Taken, now};
@@ -47,7 +47,7 @@ pub struct Args {
 pub fn run(args: Args, connection: &Connection) -> Result<ExitCode> {
     raise_open_file_limit();
     let location = args.key.locate(&args.to.expect("it is required"))?;
-    let options = BackupOptions { is_full: args.full, follows_erasure: false };
+    let options = BackupOptions { is_full: args.full, erased: None };
     let taken = if args.folders.is_empty() {
         let open = || Archive::open_or_create(&location);
         back_up_cluster(open, connection.builder()?, options, args.streams, args.wait)?
@@ -76,22 +76,16 @@ pub fn run(args: Args, connection: &Connection) -> Result<ExitCode> {
     Ok(ExitCode::SUCCESS)
 }
 
-/// Takes a backup, which has what is left of the named channels, and then takes those out of all earlier ones.
+/// Takes a backup, which has what is left of the named channels, and takes those out of all earlier ones.
 pub fn record_erasure(location: &Location, client: Builder, names: Names) -> Result<()> {
     let cluster = call(&client, async |client| client.describe().await)?;
     let absent = Vec::from_iter(names.topics.iter().filter(|it| cluster.topic(it.as_bytes()).is_none()));
     // Only an archive that has answered before outlasts its storage's errors, so it is opened once.
     let archive = Archive::open(location)?;
     runnel_archive::require_topics(&archive, absent)?;
-    let options = BackupOptions { is_full: false, follows_erasure: true };
+    let options = BackupOptions { is_full: false, erased: Some(names) };
     let patience = units::parse_finite_duration(DEFAULT_PATIENCE)?;
     let taken = back_up_cluster(|| Ok(&archive), client, options, DEFAULT_STREAMS, patience)?;
-    runnel_archive::record_erasure(&archive, &taken.name, names).with_context(|| {
-        format!(
-            "the earlier backups are blocked until `runnel backup name-erased ARCHIVE --backup {}` is given the same names",
-            taken.name
-        )
-    })?;
     note!(
         "Restores from {} leave the named channels out of every backup before {}, which has what the cluster has now.",
         location.path.display(),

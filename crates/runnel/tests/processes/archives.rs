@@ -2,15 +2,17 @@
 
 use std::fs;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use runnel_auth::Action;
 use runnel_bench::cluster::disk;
 use serde_json::Value;
 use tempfile::tempdir;
 
-use crate::harness::backups::REPLACE;
+use crate::harness::backups::{REPLACE, back_up};
 use crate::harness::bucket::{BUCKET, Bucket};
 use crate::harness::guarded::{Guarded, on_prefix};
+use crate::harness::history::History;
 use crate::harness::program::{Ended, run, runnel};
 use crate::harness::web::{Scrape, watched_cluster};
 use crate::harness::*;
@@ -228,4 +230,47 @@ async fn a_salvage_does_not_take_a_node_that_refuses_its_token_for_a_lost_one() 
     guarded.cluster.introduce_to(&mut command);
     let token = guarded.token("somebody", &[on_prefix(Action::Admin, "default", "")]);
     run(command.env("RUNNEL_TOKEN", token)).await.failed(3, "FORBIDDEN");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_backup_removes_interrupted_ones_and_none_that_is_under_way_or_has_lost_its_manifest() {
+    let history = History::begin();
+    let (first, backups) = (history.back_up().await, history.archive.join("backups"));
+    assert!(!backups.join(&first).join("unfinished").exists());
+    let [interrupted, running, whole] = [2, 3, 4].map(|number| {
+        let folder = backups.join(format!("00000{number}{}", &first[6..]));
+        std::fs::create_dir(&folder).unwrap();
+        std::fs::write(folder.join("1-0.pack"), "messages").unwrap();
+        folder
+    });
+    for draft in [&interrupted, &running] {
+        std::fs::write(draft.join("unfinished"), "\n").unwrap();
+    }
+    let lock = std::fs::File::options().write(true).open(running.join("unfinished")).unwrap();
+    lock.lock().unwrap();
+    history.back_up().await;
+    assert_eq!([interrupted, running, whole].map(|it| it.exists()), [false, true, true]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_backup_of_folders_lacks_what_has_expired_since_a_quiet_shard_s_last_entry() {
+    // A quiet shard logs the time after about 8 and 16 seconds.
+    let mut history = History::of(Cluster::start_sharded(1, 2, 0));
+    history.run("topic create brief --no-groups --idle 10s").await.ok();
+    let client = history.cluster.client().await;
+    let [quiet, busy] = [1, 2].map(runnel_proto::ShardId);
+    let expiring = names_in(&client, quiet, "brief", "gone").next().unwrap();
+    let other = names_in(&client, busy, "default", "kept").next().unwrap();
+    client.send(("brief", expiring.as_str()), "secret").await.unwrap();
+    tokio::time::sleep(Duration::from_secs(10)).await;
+    // A node whose log is written saves its clock once a second.
+    for _ in 0..20 {
+        client.send(other.clone(), "hello").await.unwrap();
+        tokio::time::sleep(Duration::from_millis(150)).await;
+    }
+    history.cluster.kill_all();
+    back_up(&history.archive, &history.cluster.folders()).await.ok();
+    history.restore("").await;
+    assert!(history.cluster.run("channel list --topic brief --json").await.json_lines().is_empty());
+    assert_eq!(history.channels().await, [other]);
 }

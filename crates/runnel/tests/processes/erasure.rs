@@ -238,6 +238,18 @@ async fn an_erasure_is_ordered_before_its_archive_is_read_and_keeps_to_its_timeo
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn an_erasure_that_ends_before_its_names_are_written_blocks_no_backup() {
+    use crate::harness::lying_store::{Lie, LyingStore};
+
+    let (history, store) = (history::History::begin(), LyingStore::start().await);
+    history.begin_with(&store, "backup --to").end().await.ok();
+    store.lie(|it| (it.method == "PUT" && it.key.contains("erasures/")).then_some(Lie::Status(403)));
+    history.begin_with(&store, "cluster erase --prefix alice/ --archive").end().await.failed(1, "erasures/");
+    let listed = history.begin_with(&store, "backup list --json").end().await.json_lines();
+    assert_eq!(Vec::from_iter(listed.iter().map(|it| &it["state"])), ["complete"]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn an_error_of_the_archive_just_after_an_erasure_s_backup_is_outlasted() {
     use crate::harness::lying_store::{Lie, LyingStore};
 

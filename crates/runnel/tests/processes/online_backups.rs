@@ -312,3 +312,13 @@ async fn what_dies_during_a_backup_is_neither_reclaimed_nor_erased_until_its_con
     erasing.end().await.ok();
     assert_eq!(cluster.find_in_log(node, &body), None);
 }
+
+/// A quiet shard logs the time after 1, 2, 4 and 8 s, so it has no entry in the last seconds of this channel's life.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_quiet_shard_s_backup_lacks_what_has_expired_since_its_last_entry() {
+    let history = crate::harness::history::History::begin();
+    history.run("topic create brief --no-groups --idle 9s").await.ok();
+    history.run("send chat hello --topic brief").await.ok();
+    tokio::time::sleep(std::time::Duration::from_secs(11)).await;
+    assert_eq!(history.cluster.back_up(&history.archive, "").await["channels"], 0);
+}

@@ -1,15 +1,33 @@
 //! A restore names the cluster that it replaces, and is refused while the archive can't order the two.
 
-use crate::harness::backups::back_up;
+use std::net::SocketAddr;
+
+use crate::harness::backups::{NAMED_ID, back_up};
 use crate::harness::disasters::{A, B, C, REFUSED, assert_superseded};
 use crate::harness::history::{History, flip_first_bit};
+use crate::harness::program::{Running, runnel};
 use crate::harness::*;
 use crate::lineages::{salvage_from_the_first, three_nodes};
-use runnel_bench::cluster::disk;
+use runnel_bench::cluster::{disk, free_addresses};
 use runnel_client::Code;
 
 async fn replacing(history: &History) -> String {
     format!("--replace {:016x}", history.cluster.description().await.id)
+}
+
+/// Restores a single node into the folder `elsewhere`, and gives its address. A second [`Cluster`] could wait for its turn for good.
+async fn restore_elsewhere(history: &History, flags: &str) -> SocketAddr {
+    let address = free_addresses(1).unwrap()[0];
+    history.run(&format!("restore {flags} --from archive --data elsewhere --address {address}")).await.ok();
+    address
+}
+
+async fn serve_elsewhere(history: &History, address: SocketAddr) -> Running {
+    let mut command = runnel(&format!("serve --data elsewhere --listen {address}"));
+    let node = Running::start(command.current_dir(&history.place));
+    let send = format!("send chat hello --servers {address}");
+    until("the restored node serves", async || history.run(&send).await.status == Some(0)).await;
+    node
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -136,9 +154,40 @@ async fn a_cluster_that_is_restored_elsewhere_stops_the_machines_that_it_has_rep
     history.back_up().await;
     let flags = replacing(&history).await;
     history.cluster.kill_all();
-    let mut elsewhere = Cluster::start(1);
-    elsewhere.restore(&history.archive, &flags).await;
-    elsewhere.start_all();
-    elsewhere.until_whole();
+    let address = restore_elsewhere(&history, &flags).await;
+    let _elsewhere = serve_elsewhere(&history, address).await;
     assert_superseded(&history.cluster, A, &history.cluster.folder(A)).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_restored_cluster_calls_only_the_cluster_that_was_named() {
+    let production = History::begin();
+    production.back_up().await;
+    let address = restore_elsewhere(&production, &format!("--replace {NAMED_ID:016x} --above 0")).await;
+    let folder = runnel_store::Folder::lock(production.place.path().join("elsewhere")).unwrap();
+    let mut identity = folder.identity().unwrap().unwrap();
+    assert_eq!(identity.replaced_addresses, [""; 0]);
+
+    // The named cluster's address may have gone to production since.
+    identity.replaced_addresses = vec![production.cluster.servers()];
+    folder.save_identity(&identity).unwrap();
+    drop(folder);
+    let _staging = serve_elsewhere(&production, address).await;
+    tokio::time::sleep(std::time::Duration::from_secs(1)).await;
+    assert!(!production.cluster.folder(A).join("superseded").exists());
+    production.send(&["chat"], "hello").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_salvage_s_record_that_cannot_be_read_stops_no_backup() {
+    let history = History::begin();
+    history.back_up().await;
+    let (cluster, folder) = (history.cluster.description().await, history.archive.join("salvages"));
+    std::fs::create_dir(&folder).unwrap();
+    for epoch in [cluster.epoch, cluster.epoch + 1] {
+        // Not even root can open a link to itself.
+        let record = folder.join(format!("{:016x}-{epoch:016x}-0", cluster.id));
+        std::os::unix::fs::symlink(&record, &record).unwrap();
+    }
+    history.back_up().await;
 }

@@ -268,6 +268,16 @@ fn what_a_transfer_has_left_out_is_missing_in_the_copy_and_in_copies_of_that() {
     }
 }
 
+/// This bug is open, and is among the known issues. A salvage from such a copy undoes the messages' ends, and lacks the messages.
+#[test]
+#[should_panic(expected = "its records hold messages that it lacks")]
+fn a_fresh_copy_has_every_message_that_its_records_hold() {
+    let [survivor, joiner] = [1, 2].map(|seed| Drive::new(seed).open(TINY).unwrap().store);
+    import_all(&survivor, SPACE, &transfer_that_leaves_messages_out().0).unwrap();
+    let missing = import_all(&joiner, SPACE, &export_all(&survivor)).unwrap().missing_messages;
+    assert_eq!(missing, 0, "its records hold messages that it lacks");
+}
+
 #[test]
 fn an_export_from_before_a_split_does_not_take_the_upper_half_for_deleted() {
     let mut rig = Rig::on(&Drive::new(0));
