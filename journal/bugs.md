@@ -976,3 +976,5 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [4577](4577-an-unreadable-salvage-record-stopped-backups.md) One file in `salvages/` that could not be opened stopped every online backup.
 - [4578](4578-a-backup-of-folders-revived-expired-channels.md) A backup of stopped folders had channels that had expired in a quiet shard.
 - [4579](4579-an-interrupted-backup-filled-the-archive.md) An interrupted backup kept the room that the next one needed, and no prune removed it.
+- [4518](4518-three-faults-in-the-fixes-of-erasure.md) Three faults in the fixes of erasure.
+- [4519](4519-four-bugs-that-stay-open.md) Four bugs that stay open.

@@ -12,18 +12,30 @@ use runnel_model::shares::Shares;
 /// What a call takes while it waits, with a slot for the longest name. Its record is counted with the tables, since it is let go
 /// as soon as it has been loaded.
 pub const WAITING_CALL_BYTES: isize = 512;
+/// A hold or a follow takes less than this, even with the longest name and every group.
+const ORDINARY_BYTES: usize = 3 << 10;
 /// In eighths of [`MemoryBudget::pinned`].
 const CEILING: u64 = 11;
 
 /// What memory is wanted for. The number is the limit, in eighths of [`MemoryBudget::pinned`].
 #[derive(Clone, Copy)]
 pub enum Pin {
+    /// A hold or a follow of a large record. Those must leave room for ordinary ones, also of the same subject: any sender can make
+    /// a holder's record large, and the HTTP server's reads name no subject.
+    Large = 4,
     /// A new hold or follow.
     New = 6,
     /// One that has been accepted, here or by an earlier leader. A node that is full can take half as many again in a failover.
     Accepted = 9,
     /// A call that pins its record only until it is answered.
     Brief = 10,
+}
+
+impl Pin {
+    /// For a hold or a follow that has been accepted, and turns out to take so many bytes.
+    pub fn for_size(bytes: usize) -> Pin {
+        if bytes > ORDINARY_BYTES { Pin::Large } else { Pin::Accepted }
+    }
 }
 
 /// Whom memory is charged to. The HTTP server makes the calls of many subjects on one connection.
