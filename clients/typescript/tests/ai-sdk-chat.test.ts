@@ -402,7 +402,9 @@ test("a message that outlasts a reload keeps its stop, and ends an open approval
 
   async function reloadAfter(act: (chat: RunnelChat) => unknown): Promise<void> {
     let unload = (): void => {};
-    const unloaded = new Promise((_, reject) => (unload = () => reject(new HttpError(403, "the page has gone"))));
+    const unloaded = new Promise(
+      (_, reject) => (unload = () => reject(new HttpError(403, "the page has gone"))),
+    );
     const old = await stage.tab("c", { storage }, (init) => init.method === "POST" && unloaded);
 
     await act(old);
