@@ -12,7 +12,7 @@ Deferring the calls in place of refusing them would have needed a queue with a b
 **What an independent test then found.** With reads of 50 ms, a job waited over 3 s behind other shards' jobs and passed for hung. That stays open, and so do two more.
 Sends to held channels cost the leader no lookup, so nothing keeps followers
 from falling far behind, and a failover then waits for them. A burst of attaches is in the log before the disk's pace is known. Both need calls that wait outside the log, by subject.
-That failover took 11 to 21 s before this change, and takes 35 to 61 s with it, for a reason that has not been traced. Two remedies were tried together, and undone: followers left the disk to a new leader,
+That failover took 11 to 21 s before this change, and takes 35 to 61 s with it, for a reason that [4550](4550-a-backlog-lost-its-records.md) traces. Two remedies were tried together, and undone: followers left the disk to a new leader,
 and a job had 20 s while other shards' were answered. It then took 112 and 121 s, and over 70 s with only the second.
 
 **Cost.** The burst goes at the disk's pace. Until that is known, which takes 0.1 s, sends may have 32,768 lookups outstanding on a node.

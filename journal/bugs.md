@@ -937,6 +937,7 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [4533](4533-a-burst-of-lookups-stopped-every-shard.md) A burst of sends to dormant channels stopped every shard.
 - [4534](4534-a-hung-lookup-kept-new-clients-out.md) A hung lookup kept new clients out.
 - [4535](4535-uncharged-appends-filled-a-shard-s-log.md) Appends that no quota counted filled a shard's log.
+- [4550](4550-a-backlog-lost-its-records.md) A follower evicted the records that its backlog needed, which slowed a failover.
 - [4644](4644-a-result-slipped-past-its-guardrail.md) A tool's typed result slipped past its guardrail, and its hidden fields reached the model.
 - [4645](4645-a-call-got-a-new-key-after-a-kill.md) A call got a new id, and so a new key, after a kill.
 - [4646](4646-a-rejected-answer-was-kept.md) An answer that a guardrail or a validator had rejected was kept.

@@ -374,6 +374,7 @@ impl Node {
                 > config.cache_bytes,
             unheld_over_budget: replicas().map(|replica| replica.state.table.unheld_bytes()).sum::<u64>()
                 > config.cache_bytes / if has_pools { 4 } else { 32 },
+            is_overrun: self.view.memory.is_cache_overrun,
         };
         let retained = (config.retained_entries / replicas().count().max(1)) as u64;
         self.view.leaders = replicas().filter(|replica| replica.leader().is_some()).count();

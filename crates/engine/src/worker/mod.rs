@@ -404,7 +404,7 @@ impl Worker {
                 cx.local.counters.evictions += replica.state.table.shed();
             }
             if tick.is_heartbeat {
-                cx.local.counters.evictions += replica.state.table.age();
+                replica.age_records(&mut cx);
                 replica.send_deferred();
             }
             replica.tick(&mut cx, tick.retained);

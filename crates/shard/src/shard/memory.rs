@@ -41,6 +41,13 @@ impl Shard {
             && !self.state.is_placeholder()
     }
 
+    /// Evicts a heartbeat's share of the unused records, unless a backlog may need them.
+    pub fn age_records(&mut self, cx: &mut Context) {
+        if !self.state.spares_records(self.consensus.committed()) || !self.has_entries_to_apply(cx.read()) {
+            cx.local.counters.evictions += self.state.table.age();
+        }
+    }
+
     /// Whether the replica may be behind only because its node has rationed memory.
     pub(super) fn is_held_back(&self, cx: ReadContext) -> bool {
         cx.view.memory.was_short && self.has_entries_to_apply(cx)

@@ -250,6 +250,15 @@ impl State {
         self.prepared_commands >= MAX_PREPARED_COMMANDS
     }
 
+    /// Whether no record should be evicted for now. Committed entries that are too far ahead to be prepared have pinned none,
+    /// and would have to look up again what goes while they wait.
+    #[inline]
+    pub fn spares_records(&self, committed: u64) -> bool {
+        let first_unprepared = self.pending.get(self.pending.len() - self.unprepared);
+        first_unprepared.is_some_and(|entry| entry.header.index <= committed)
+            && !self.table.eviction.is_overrun
+    }
+
     /// Prepares entries until `most` commands are prepared and not applied. The lookups of all these entries are made together,
     /// because the processor can then wait for many cache misses at once.
     pub fn prepare_ahead(&mut self, most: usize) {

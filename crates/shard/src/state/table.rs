@@ -184,6 +184,8 @@ pub struct Eviction {
     pub over_budget: bool,
     /// or if nobody holds the channel, and such channels are over theirs.
     pub unheld_over_budget: bool,
+    /// The tables are so far over their budget that even the records which a backlog may need must go.
+    pub is_overrun: bool,
 }
 
 #[derive(Default)]
@@ -902,7 +904,7 @@ impl Table {
     }
 
     fn move_hand(&mut self, steps: usize) -> u64 {
-        let Eviction { second, age, over_budget, unheld_over_budget } = self.eviction;
+        let Eviction { second, age, over_budget, unheld_over_budget, .. } = self.eviction;
         let mut evicted = 0;
         for _ in 0..steps.min(self.slots.len()) {
             self.hand = if self.hand + 1 < self.slots.len() { self.hand + 1 } else { 0 };

@@ -13,7 +13,7 @@ impl World {
                 runs: node.process.as_ref().is_some_and(|process| !process.is_paused),
                 starts: node.starts,
                 is_disk_hung: node.is_hung,
-                is_hampered: node.slowness.is_some() || !node.sync_delay.is_zero(),
+                is_hampered: node.slowness.is_some() || !(node.sync_delay + node.lookup_delay).is_zero(),
                 is_disk_filled: node.is_filled,
                 is_disk_bad: self.is_bad(id),
                 is_disk_emptied: self.is_bad(id) && node.has_forgotten,

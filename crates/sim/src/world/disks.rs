@@ -128,6 +128,10 @@ impl World {
         for event in events {
             match event {
                 DiskEvent::Cold(..) => self.start_cold_job(id, event),
+                DiskEvent::Read(Job::Load(..)) => {
+                    let delay = self.node(id).lookup_delay;
+                    self.disk_later(id, delay, event)
+                }
                 _ => self.disk_later(id, Duration::ZERO, event),
             }
         }

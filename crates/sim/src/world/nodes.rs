@@ -98,6 +98,8 @@ pub struct Node {
     uptime: (Moment, Duration),
     /// The longest that its disk takes, while that is slow.
     pub slowness: Option<Duration>,
+    /// What each job of lookups takes besides.
+    pub lookup_delay: Duration,
     /// What each sync of a file takes besides.
     pub sync_delay: Duration,
     /// If it is short of CPU, its first worker gets a core only once in this time.
@@ -179,6 +181,7 @@ impl Node {
             usual_rate: 0,
             uptime: Default::default(),
             slowness: None,
+            lookup_delay: Duration::ZERO,
             sync_delay: Duration::ZERO,
             worker_period: None,
             trap: None,

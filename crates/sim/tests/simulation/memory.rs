@@ -263,3 +263,76 @@ fn a_burst_of_lookups_on_slow_disks_delays_another_client_little_and_moves_no_le
         assert_eq!(term(world, A), term_before);
     });
 }
+
+/// How long a send to a channel that is not in memory takes.
+fn time_a_send(world: &mut World, client: ClientId) -> Duration {
+    let began = world.now();
+    let send = world.send(client, &Subject::new(TOPIC, "dormant"), 2);
+    world.outcome(send).unwrap();
+    world.now() - began
+}
+
+fn hold_each(world: &mut World, client: ClientId, channels: &[Subject]) {
+    for channels in channels.chunks(500) {
+        let attaches = Vec::from_iter(channels.iter().map(|it| world.attach(client, it, GROUP).0));
+        attaches.into_iter().for_each(|attach| _ = world.outcome(attach).unwrap());
+    }
+}
+
+fn send_at_once(world: &mut World, client: ClientId, channels: &[Subject]) {
+    let sends = Vec::from_iter(channels.iter().map(|channel| world.send(client, channel, 2)));
+    sends.into_iter().for_each(|send| _ = world.outcome(send).unwrap());
+}
+
+#[test]
+fn a_follower_keeps_the_records_that_its_backlog_needs() {
+    play_with(1 << 30, |world, client| {
+        let channels = channels(7_000, 5);
+        let (new, known) = channels.split_at(5_000);
+        send_at_once(world, client, known);
+        world.run_until("C has applied the sends", seconds(10), |world| has_caught_up(world, C));
+        let before = world.counter(C, "loads");
+        world.hang_reads(C);
+        send_at_once(world, client, new);
+        send_at_once(world, client, known);
+        world.run_for(seconds(8));
+        world.release_reads(C);
+        world.run_until("C has caught up", seconds(10), |world| has_caught_up(world, C));
+        assert_eq!(world.counter(C, "loads") - before, new.len() as u64);
+    });
+}
+
+/// A known issue: attaches are not rationed until the disk's pace is known, and by then the burst is in the log.
+#[test]
+#[should_panic(expected = "the bystander has waited for")]
+fn a_burst_of_attaches_on_slow_disks_delays_another_client_little() {
+    play_with(128 << 20, |world, client| {
+        let bystander = world.add_client();
+        world.sent(bystander);
+        world.node_ids().into_iter().for_each(|node| world.slow_lookups(node, 100 * MILLISECOND));
+        channels(4_000, 5).iter().for_each(|channel| _ = world.attach(client, channel, GROUP));
+        world.run_for(500 * MILLISECOND);
+        let wait = time_a_send(world, bystander);
+        assert!(wait < seconds(2), "the bystander has waited for {wait:?}");
+    });
+}
+
+/// A known issue: the leader has held records in memory, so it rations nothing, while its followers must look up each.
+#[test]
+#[should_panic(expected = "the failover has taken")]
+fn a_failover_after_sends_to_many_held_channels_ends_in_time() {
+    play_with(128 << 20, |world, client| {
+        let channels = channels(6_000, 5);
+        hold_each(world, client, &channels);
+        for follower in [B, C] {
+            await_eviction(world, follower);
+            world.slow_lookups(follower, 200 * MILLISECOND);
+        }
+        send_at_once(world, client, &channels);
+        world.kill(A);
+        let bystander = world.add_client();
+        world.set_deadline(bystander, seconds(120));
+        let wait = time_a_send(world, bystander);
+        assert!(wait < seconds(10), "the failover has taken {wait:?}");
+    });
+}

@@ -76,7 +76,9 @@ impl State {
         let newly_unsaved = self.table.dirty().len() - unsaved_records;
         observer.counters().cheap_calls += (entry.slots.len() - newly_unsaved) as u64;
         observer.counters().bulk += self.table.take_bulk();
-        observer.counters().evictions += self.table.sweep(entry.slots.len());
+        if !self.spares_records(committed) {
+            observer.counters().evictions += self.table.sweep(entry.slots.len());
+        }
         if has_messages {
             self.recent.keep(entry, self.summary.time);
         }
