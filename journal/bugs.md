@@ -891,6 +891,15 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [4616](4616-a-wait-dropped-the-step-beside-it.md) A wait dropped the step beside it.
 - [4617](4617-a-stop-crashed-a-typescript-server.md) A stop crashed a TypeScript server.
 - [4618](4618-a-large-result-repeated-its-step.md) A large result repeated an HTTP handler's step for ever.
+- [4625](4625-a-full-feed-passed-a-removal-s-trial.md) A full feed passed a removal's trial.
+- [4626](4626-a-restore-froze-the-standby.md) A restore after fast clocks froze the standby.
+- [4627](4627-a-quota-refused-a-closing.md) A topic's quota refused a deletion's closing.
+- [4628](4628-an-unread-limit-refused-a-closing.md) A limit on what is unread refused a deletion's closing.
+- [4629](4629-a-watcher-heard-of-a-deletion-late.md) A watcher heard of a deletion late.
+- [4630](4630-a-recovered-refusal-failed-a-turn.md) A refusal that a handler had got past failed its turn.
+- [4631](4631-a-postponed-takeover-lost-the-longer-answer.md) A postponed takeover lost the longer answer.
+- [4632](4632-tombstones-fill-a-limit-of-channels.md) Tombstones fill a standby's limit of channels.
+- [4633](4633-earlier-programs-beside-the-new-removals.md) Earlier programs beside the new removals.
 - [4560](4560-streams-and-dying-workers-stopped-erasure.md) While answers were streamed and deleted, or workers died in channels that expire, no node finished an erasure.
 - [4562](4562-a-purged-name-stayed-in-an-index-or-a-lease.md) A purge left names in a folder's index and under a worker's lease, and a failing bucket held up `cluster erase`.
 - [4563](4563-commands-destroyed-more-than-they-were-told.md) `channel purge user1` took `user12`, an erasure took the feed's events, and a topic was deleted without a yes.
@@ -971,5 +980,18 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [4738](4738-a-chat-dropped-an-unsent-message.md) `useRunnelChat` dropped an unsent message.
 - [4739](4739-an-unsent-approval-could-not-be-taken-back.md) An unsent approval could not be taken back.
 - [4740](4740-the-next-js-chat-hid-refunds-and-failures.md) The Next.js chat hid refunds and failures.
+- [4741](4741-the-ai-sdk-s-fixes-had-faults-of-their-own.md) The AI SDK's fixes had faults of their own.
+- [4800](4800-work-printed-one-job-for-ever.md) `work` printed one job for ever.
+- [4801](4801-a-quiet-writer-was-forgotten.md) A quiet writer was forgotten.
+- [4802](4802-a-slow-read-cost-a-holder-its-hold.md) A slow read cost a holder its hold.
+- [4803](4803-a-slow-read-cost-a-worker-its-loan.md) A slow read cost a worker its loan.
+- [4804](4804-an-abandoned-read-held-back-sends.md) An abandoned read held back sends.
+- [4805](4805-a-far-caller-s-batch-got-408.md) A far caller's batch got 408.
 - [4517](4517-a-backup-had-damage-repaired-singly.md) A backup had damage repaired one message at a time.
+- [4575](4575-a-restore-over-staging-stopped-production.md) A restore that named only a staging cluster stopped the cluster whose archive it had used.
+- [4576](4576-an-erasure-s-timeout-blocked-earlier-backups.md) An erasure that ended between its manifest and its names blocked every earlier backup.
+- [4577](4577-an-unreadable-salvage-record-stopped-backups.md) One file in `salvages/` that could not be opened stopped every online backup.
+- [4578](4578-a-backup-of-folders-revived-expired-channels.md) A backup of stopped folders had channels that had expired in a quiet shard.
+- [4579](4579-an-interrupted-backup-filled-the-archive.md) An interrupted backup kept the room that the next one needed, and no prune removed it.
 - [4518](4518-three-faults-in-the-fixes-of-erasure.md) Three faults in the fixes of erasure.
+- [4519](4519-four-bugs-that-stay-open.md) Four bugs that stay open.
