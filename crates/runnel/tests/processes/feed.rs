@@ -86,3 +86,24 @@ async fn an_append_that_comes_after_its_time_is_refused() {
     assert!(!client.inspect("chat").await.unwrap().exists);
     session.call("chat", 0, append(u64::MAX)).unwrap();
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_full_feed_refuses_a_deletion_and_a_full_conversation_takes_one() {
+    let cluster = Cluster::start(1);
+    let client = cluster.client().await;
+    open_with_feed(&client).await;
+    let fill = async |topic: &str, channels: Vec<String>| {
+        let limit =
+            wire::TopicChange { name: topic.into(), max_unread_messages: Some(5), ..Default::default() };
+        client.set_topic(limit).await.unwrap();
+        for channel in &channels {
+            while client.send((topic, channel.as_str()), "{}").await.is_ok() {}
+        }
+    };
+    fill("turns", vec!["full".into(), "kept".into()]).await;
+    ask(&client, "delete", json!({ "conversation": "full" })).await;
+
+    fill("turns.feed", (0..64).map(|it: u32| it.to_string()).collect()).await;
+    let (turns, request) = (client.turns("turns", u64::MAX), json!({ "conversation": "kept" }).to_string());
+    assert_refused(turns.ask("delete", &request).await, Code::LimitReached);
+}
