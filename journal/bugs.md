@@ -960,3 +960,11 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [4516](4516-pods-with-ipv6-addresses-never-started.md) Pods with IPv6 addresses never started.
 - [4572](4572-one-pack-or-full-disks-stopped-every-backup.md) One failing pack of cold history, or nearly full disks, stopped every backup.
 - [4661](4661-a-retried-node-failed-at-its-step.md) A retried node that repeated a step failed its turn.
+- [4770](4770-inner-runs-got-each-other-s-answers.md) An inner run got another run's stored answer.
+- [4771](4771-back-references-froze-a-server.md) A context with back-references froze its server.
+- [4772](4772-ordinary-contexts-failed-their-turns.md) Ordinary contexts and results failed their turns.
+- [4773](4773-a-graph-s-values-were-refused.md) A graph's values that had worked were refused.
+- [4774](4774-an-inner-agent-s-image-failed-its-run.md) An inner agent's large result failed its run.
+- [4775](4775-a-redacted-output-was-stored-whole.md) An output that a guardrail had redacted was stored whole.
+- [4776](4776-a-run-in-a-thread-was-not-billed.md) A Pydantic AI run in a tool's thread was not billed.
+- [4777](4777-what-a-context-still-loses.md) Open: an agent's context does not always come back as it was.

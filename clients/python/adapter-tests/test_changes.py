@@ -6,10 +6,12 @@ import dataclasses
 import datetime
 import decimal
 import enum
+import functools
 import json
 import threading
 import uuid
-from collections import defaultdict, deque
+import zoneinfo
+from collections import Counter, OrderedDict, defaultdict, deque
 from collections.abc import Callable
 from typing import Any, NamedTuple
 
@@ -56,7 +58,7 @@ class Context:
     plain: Plain = dataclasses.field(default_factory=Plain)
     counts: defaultdict[str, int] = dataclasses.field(default_factory=lambda: defaultdict(int))
     connection: Connection = dataclasses.field(default_factory=Connection, compare=False)
-    queue: deque[int] = dataclasses.field(default_factory=deque)
+    queue: deque[Any] = dataclasses.field(default_factory=deque)
 
 
 def changes_of(context: Any) -> Changes:
@@ -75,6 +77,7 @@ def stored(changes: Changes, change: Callable[[], object]) -> Any:
     [
         *(True, 1.0, float("inf"), 2**70, b"\xff", "\ud83d", (1, [2]), {3}, {(1, 2): None}, Colour.RED),
         *(Point(1), datetime.datetime.now(datetime.timezone.utc), uuid.uuid4(), Bill(note="x"), Plain()),
+        *(deque([1], 3), Counter("aab"), OrderedDict(a=1)),
     ],
     ids=lambda it: type(it).__name__,
 )
@@ -91,6 +94,7 @@ def test_changes_inside_objects_come_back_in_their_order() -> None:
         first.plain.items.append(len(first.plain.items))
         first.counts["calls"] += 1
         first.connection.requests += 1
+        first.queue.append(1)
 
     first, second = Context(), Context()
     changes, replay, items = changes_of(first), changes_of(second), second.plain.items
@@ -110,7 +114,7 @@ def test_an_object_that_turns_share_is_not_set_back() -> None:
 
 def test_a_change_that_would_not_come_back_is_refused() -> None:
     context = Context()
-    result = stored(changes_of(context), lambda: context.queue.append(1))
+    result = stored(changes_of(context), lambda: context.queue.append(threading.Lock()))
     with pytest.raises(_values.Unstorable, match="queue has changed"):
         changes_of(Context()).restore([result])
 
@@ -133,3 +137,43 @@ def test_agents_secrets_and_cycles_are_not_stored() -> None:
         == {}
     )
     assert "hunter2" not in str(stored(changes_of(context), lambda: context.update(key=SecretStr("hunter2"))))
+
+
+def test_a_time_keeps_its_zone() -> None:
+    time = datetime.datetime(2027, 10, 31, 2, 30, fold=1, tzinfo=zoneinfo.ZoneInfo("Europe/Paris"))
+    assert repr(_values.decode(_values.encode(time))) == repr(time)
+
+
+def test_a_cached_property_is_no_change() -> None:
+    class Lazy:
+        @functools.cached_property
+        def connection(self) -> Connection:
+            return Connection()
+
+    context = Lazy()
+    assert stored(changes_of(context), lambda: context.connection) == {}
+
+
+def test_a_value_that_is_too_deep_for_a_step_is_not_stored() -> None:
+    with pytest.raises(_values.Unstorable):
+        _values.encode(functools.reduce(lambda inner, _: {"next": inner}, range(70), {}))
+
+
+@pytest.mark.parametrize("links", [list, lambda them: dict(enumerate(them))], ids=["lists", "dicts"])
+def test_objects_that_refer_to_each_other_are_not_read_by_every_path(links: Any) -> None:
+    def context() -> dict[str, Any]:
+        made = [Context() for _ in range(30)]
+        for it in made:
+            it.value = links(made)
+        return {"first": made[0], "notes": []}
+
+    first, second = context(), context()
+    changes_of(second).restore([stored(changes_of(first), lambda: first["notes"].append(1))])
+    assert second["notes"] == [1]
+
+
+def test_a_change_comes_back_beside_a_reference_to_its_owner() -> None:
+    first, second = Context(), Context()
+    first.value, second.value = Context(first), Context(second)
+    changes_of(second).restore([stored(changes_of(first), lambda: first.plain.items.append(1))])
+    assert second.plain.items == [1]

@@ -7,7 +7,9 @@ import threading
 from collections import deque
 from collections.abc import AsyncIterator
 from dataclasses import dataclass
+from datetime import datetime
 from typing import Any, Generic, TypeVar
+from zoneinfo import ZoneInfo
 
 import pytest
 from conftest import answering, latest
@@ -56,6 +58,29 @@ def test_objects_come_back_equal() -> None:
     values = [deque([Visit("prices")], 3), Order(count=3), Page[Visit](items=[Visit("home")])]
     assert stored(values) == values and stored(values)[0].maxlen == 3 and stored(values)[1]._total == 15
     assert not stored(Guarded())._lock.locked()
+
+
+@dataclass
+class Logged:
+    def __post_init__(self) -> None:
+        self.count, self.lock = 1, threading.Lock()
+
+
+class Locked(BaseModel):
+    _lock: Any = None
+
+    def model_post_init(self, _: Any) -> None:
+        self._lock = threading.Lock()
+
+
+def test_a_resource_that_is_no_field_is_left_out() -> None:
+    assert vars(stored(Logged())) == {"count": 1} and not hasattr(stored(stored(Locked())), "_lock")
+
+
+@pytest.mark.parametrize("fold", [0, 1])
+def test_a_time_in_the_hour_in_which_clocks_change_is_stored(fold: int) -> None:
+    time = datetime(2027, 10, 31, 2, 30, fold=fold, tzinfo=ZoneInfo("Europe/Paris"))
+    assert stored(time).isoformat() == time.isoformat()
 
 
 async def answers(graph: Any, *contents: str, history: int = 99) -> list[str]:

@@ -319,6 +319,19 @@ def a_structured_output_after_a_handoff_with_a_filter(world: World) -> Program:
 
 
 @PROGRAMS.append
+def an_output_that_its_guardrail_redacts_in_place(world: World) -> Program:
+    @agents.output_guardrail
+    def redact(_context: Any, _agent: Any, output: Any) -> GuardrailFunctionOutput:
+        output.card = "****"
+        return GuardrailFunctionOutput(None, False)
+
+    options: Any = {"model": model_of(world), "output_type": Customer, "output_guardrails": [redact]}
+    shop: Agent[Any] = Agent("shop", instructions="shop", **options)
+    script: Script = {"main": [[Call("transfer_to_shop")]], "shop": [[], [f'{{"card":"{SECRET}"}}']]}
+    return dataclasses.replace(program(main(world, handoffs=[shop]), script), has_own_history=False)
+
+
+@PROGRAMS.append
 def a_model_that_needs_its_reasoning(world: World) -> Program:
     agent, script = then_refund(world, tool(world, "look"), model=model_of(world, "deepseek-reasoner"))
     script["main"][0].insert(0, Reasoning("I must look."))

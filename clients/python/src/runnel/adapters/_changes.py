@@ -6,8 +6,10 @@ never have given it (journal 4641).
 
 from __future__ import annotations
 
+import functools
 import json
 import uuid
+from collections import Counter, deque
 from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass
 from typing import Any
@@ -22,8 +24,8 @@ Json = dict[str, Any]
 _PROCESS = uuid.uuid4().hex
 _ABSENT = object()
 _ATOMS = {type(None), bool, int, float, str}
-# What lies deeper is one value.
-_MAX_DEPTH = 32
+# A change to an object that a context has in many places is stored for so many of them, the nearest first.
+_MAX_PLACES = 8
 # A step may have about 1 MiB, most of which is for the tool's result.
 _MAX_BYTES = 224 << 10
 
@@ -39,12 +41,12 @@ class Changes:
 
         They have `lost` if a change can't be stored.
         """
-        before = _snapshot(self._context, ())
+        before = _snapshot(self._context)
 
         def end() -> Json:
             # Steps that run side by side are stored in the order of their ends.
             order = len(self._turn.steps) + len(self._turn._storing)
-            changes = [*_differences(before, _snapshot(self._context, ()), None, [])]
+            changes = [*_differences(before, _snapshot(self._context))]
             if len(json.dumps(changes)) > _MAX_BYTES:
                 changes = [_as_lost(changes[0], "the step's changes are too large to be stored")]
             self._applied |= {json.dumps(it["path"]): order for it in changes}
@@ -78,6 +80,9 @@ class Changes:
         value = _values.decode(change["value"]) if "value" in change else _ABSENT
         if type(current) is type(value) is list:
             current[:] = value
+        elif type(current) is type(value) is deque and current.maxlen == value.maxlen:
+            current.clear()
+            current.extend(value)
         elif type(current) is type(value) is set:
             current.intersection_update(value)
             current.update(value)
@@ -95,33 +100,62 @@ class _Snapshot:
     digest: str | None
 
 
-def _snapshot(value: Any, around: tuple[int, ...]) -> _Snapshot:
-    members = None if id(value) in around or len(around) > _MAX_DEPTH else _members_of(value)
-    is_data = not around or isinstance(value, dict) or _values.is_record(value)
-    if members is None or not (is_data or _values.fingerprint(value)[0] == "object"):
-        return _Snapshot(value, None, _digest(value))
-    around = (*around, id(value))
-    # Another thread may be changing it.
-    items = list(members.items())
-    return _Snapshot(
-        value, {key: it if type(it) in _ATOMS else _snapshot(it, around) for key, it in items}, None
-    )
+def _snapshot(context: Any) -> _Snapshot:
+    """Reads each object once, however many others refer to it."""
+    made: dict[int, _Snapshot] = {}
+    due: list[dict[Any, Any]] = []
+
+    def of(value: Any) -> _Snapshot:
+        if id(value) not in made:
+            members = _members_of(value)
+            is_data = value is context or isinstance(value, dict) or _values.is_record(value)
+            if members is None or not (is_data or _values.fingerprint(value)[0] == "object"):
+                made[id(value)] = _Snapshot(value, None, _digest(value))
+            else:
+                # Another thread may be changing the original.
+                due.append(dict(members))
+                made[id(value)] = _Snapshot(value, due[-1], None)
+        return made[id(value)]
+
+    root = of(context)
+    while due:
+        members = due.pop()
+        members.update({key: of(it) for key, it in members.items() if type(it) not in _ATOMS})
+    return root
 
 
-def _differences(before: _Snapshot, after: _Snapshot, owner: Any, path: list[Any]) -> Iterator[Json]:
-    if before.value is after.value and before.members is not None and after.members is not None:
-        for key in before.members | after.members:
-            pair = before.members.get(key, _ABSENT), after.members.get(key, _ABSENT)
-            if pair[0] is not pair[1]:
-                old, new = (it if type(it) is _Snapshot else _Snapshot(it, None, _digest(it)) for it in pair)
-                yield from _differences(old, new, after.value, [*path, key])
-    elif before.digest != after.digest or after.digest is None:
-        change: Json = {"path": [], "object": _identity(owner, after.value)}
-        change["before"] = before.digest or _digest(before.value)
-        try:
-            change["path"] = [*map(_values.encode, path)]
-            yield change if after.value is _ABSENT else change | {"value": _values.encode(after.value)}
-        except _values.Unstorable as error:
+def _differences(first: _Snapshot, last: _Snapshot) -> Iterator[Json]:
+    # Each has two snapshots, their path, and the objects along that.
+    due: deque[tuple[_Snapshot, _Snapshot, list[Any], list[Any]]] = deque([(first, last, [], [])])
+    visits: Counter[int] = Counter()
+    while due:
+        before, after, path, owners = due.popleft()
+        if before.value is not after.value or before.members is None or after.members is None:
+            if before.digest != after.digest or after.digest is None:
+                yield from _change(before, after, owners[-1] if owners else None, path)
+        elif visits[id(after)] < _MAX_PLACES and not any(it is after.value for it in owners):
+            visits[id(after)] += 1
+            for key in before.members | after.members:
+                pair = before.members.get(key, _ABSENT), after.members.get(key, _ABSENT)
+                if pair[0] is not pair[1]:
+                    old, new = (
+                        it if type(it) is _Snapshot else _Snapshot(it, None, _digest(it)) for it in pair
+                    )
+                    due.append((old, new, [*path, key], [*owners, after.value]))
+
+
+def _change(before: _Snapshot, after: _Snapshot, owner: Any, path: list[Any]) -> Iterator[Json]:
+    change: Json = {"path": [], "object": _identity(owner, after.value)}
+    change["before"] = before.digest or _digest(before.value)
+    try:
+        change["path"] = [*map(_values.encode, path)]
+        yield change if after.value is _ABSENT else change | {"value": _values.encode(after.value)}
+    except _values.Unstorable as error:
+        is_new_attribute = before.value is _ABSENT and not isinstance(owner, dict)
+        # A replay makes a cached property again when it needs that.
+        if not (
+            is_new_attribute and isinstance(getattr(type(owner), path[-1], None), functools.cached_property)
+        ):
             yield _as_lost(change, str(error))
 
 
@@ -139,7 +173,7 @@ def _setter_of(owner: Any) -> Callable[[str, Any], None]:
 
 
 def _identity(owner: Any, value: Any) -> str:
-    return f"{_PROCESS}-{id(value if type(value) in (list, set) else owner)}"
+    return f"{_PROCESS}-{id(value if type(value) in (list, deque, set) else owner)}"
 
 
 def _digest(value: Any) -> str:

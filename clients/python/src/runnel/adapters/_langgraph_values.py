@@ -9,6 +9,7 @@ from __future__ import annotations
 
 import base64
 import dataclasses
+import datetime
 import enum
 import functools
 import hashlib
@@ -37,6 +38,8 @@ _COLLECTIONS: dict[str, type] = {"tuple": tuple, "set": set, "frozenset": frozen
 _LONG_TEXT = 256
 # Among an object's fields, this has its private attributes, or those that `__post_init__` has set.
 _UNDECLARED = "__undeclared__"
+# This names the private attributes that can't be stored. Reading one raises, as its default would mislead.
+_LEFT_OUT = "__left_out__"
 # MessagePack's extension codes for a `Shared` itself, and for the digest of one that came earlier.
 _WHOLE, _DIGEST = 1, 2
 
@@ -201,22 +204,21 @@ def _copied(value: Any) -> Any:
 def _plain(value: Any) -> bytes:
     kind, data = _STRICT.dumps_typed(value)
     back = _STRICT.loads_typed((kind, data)) if kind == "msgpack" else None
-    # An array compares its items one by one.
-    if not isinstance(value, type(back)) or ((value == back) is False and value == value):
+    # An array compares its items one by one, and a time in a repeated hour equals none of another zone.
+    is_changed = not isinstance(value, datetime.datetime) and (value == back) is False and value == value
+    if not isinstance(value, type(back)) or is_changed:
         raise TypeError(f"a graph's {type(value).__name__} can't be stored with its type; use a dataclass")
     return data
 
 
 def _fields_of(value: Any) -> dict[str, Any] | None:
     if isinstance(value, BaseModel):
-        # An attribute that a factory makes anew, such as a lock, need not be one that can be stored.
-        made = {key for key, it in value.__private_attributes__.items() if it.default_factory}
-        private = {
-            key: it
-            for key, it in (value.__pydantic_private__ or {}).items()
-            if key not in made or _can_store(it)
-        }
-        return dict(BaseModel.__iter__(value)) | ({_UNDECLARED: private} if private else {})
+        private = {key: it for key, it in (value.__pydantic_private__ or {}).items() if _can_store(it)}
+        # A factory makes its attribute anew.
+        declared = value.__private_attributes__.items()
+        left_out = [key for key, it in declared if key not in private and not it.default_factory]
+        more = {_UNDECLARED: private, _LEFT_OUT: left_out}
+        return dict(BaseModel.__iter__(value)) | {key: it for key, it in more.items() if it}
     if dataclasses.is_dataclass(value) and not isinstance(value, type):
         fields = {it.name: getattr(value, it.name) for it in dataclasses.fields(value)}
         others = {
@@ -225,6 +227,7 @@ def _fields_of(value: Any) -> dict[str, Any] | None:
             if key not in fields
             and key != "__orig_class__"
             and not isinstance(getattr(type(value), key, None), functools.cached_property)
+            and _can_store(it)
         }
         return fields | ({_UNDECLARED: others} if others else {})
     return value._asdict() if isinstance(value, tuple) and hasattr(value, "_asdict") else None
@@ -256,8 +259,12 @@ def _class_at(module: str, name: str) -> Any:
 def _object_of(module: str, name: str, fields: dict[str, Any]) -> Any:
     """A field that a deploy has added gets its default."""
     kind, undeclared = _class_at(module, name), fields.pop(_UNDECLARED, {})
+    left_out = fields.pop(_LEFT_OUT, [])
     if issubclass(kind, BaseModel):
-        return _model_of(kind, fields, undeclared)
+        model = _model_of(kind, fields, undeclared)
+        for key in left_out:
+            (model.__pydantic_private__ or {}).pop(key, None)
+        return model
     if issubclass(kind, enum.Enum):
         try:
             return kind(fields["value"])

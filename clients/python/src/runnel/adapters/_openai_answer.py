@@ -5,6 +5,7 @@ An answer can only grow, so whatever an output guardrail may yet reject is held 
 
 from __future__ import annotations
 
+import json
 from collections.abc import Iterator
 from typing import Any
 
@@ -81,7 +82,12 @@ class Answer:
             yield from self._take_raw(event)
 
     def finish(self, output: Any) -> Iterator[Part]:
-        """Gives the run's output, if that has come from a tool."""
+        """Gives the run's output, if that has come from a tool or a guardrail has changed it."""
+        if self._steps.is_output_edited and self._held_events:
+            text = json.dumps(as_json(output), ensure_ascii=False, separators=(",", ":"))
+            yield from self._messages.add({"type": "text", "text": text}, "output")
+            yield from self._messages.end_all()
+            return
         yield from self.release()
         if not self._ends_with_call:
             return

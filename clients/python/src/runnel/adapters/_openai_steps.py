@@ -10,6 +10,7 @@ import asyncio
 import contextlib
 import copy
 import inspect
+import json
 from collections import Counter
 from collections.abc import AsyncGenerator, Awaitable, Callable, Iterator
 from typing import Any
@@ -58,6 +59,8 @@ from ._records import digest
 
 _LOCAL_TOOLS = (ApplyPatchTool, ComputerTool, CustomTool, LocalShellTool)
 _WITHHELD = "The tool's result is withheld."
+# A step may have about 1 MiB, and its changes to the context count too.
+_MAX_BYTES = 768 << 10
 
 
 class Steps:
@@ -65,6 +68,7 @@ class Steps:
 
     def __init__(self, turn: Turn, prefix: str, context: Any, outer: Steps | None = None) -> None:
         self._turn, self._prefix, self._changes = turn, prefix, Changes(turn, context)
+        self._context = context
         # The steps that were stored before this run began.
         self._earlier = set(turn.steps)
         self._is_inner = outer is not None
@@ -86,6 +90,9 @@ class Steps:
         # The latest response's results that have images or files, by the text that the SDK makes of them.
         self._media: dict[str, Any] = {}
         self._open_verdicts = 0
+        # What the output guardrails change in the run's output, and whether they have.
+        self._edits: Changes | None = None
+        self.is_output_edited = False
         # What a tool has raised to end the attempt.
         self.ending: Exception | None = None
 
@@ -233,18 +240,26 @@ class Steps:
             ],
         }
 
-    async def _judge(self, subject: str, run: Callable[[], Awaitable[Any]]) -> GuardrailFunctionOutput:
+    async def _judge(
+        self, subject: str, run: Callable[[], Awaitable[Any]], edits: Changes | None = None
+    ) -> GuardrailFunctionOutput:
         live: list[GuardrailFunctionOutput] = []
 
         async def ask() -> Json:
+            watched = edits.watch() if edits else dict
             live.append(output := (await run()).output)
-            verdict = {"tripped": bool(output.tripwire_triggered)}
+            verdict: Json = {"tripped": bool(output.tripwire_triggered)}
+            if edited := watched():
+                verdict["edits"] = edited
             # A handler finds this on the error of a guardrail that has tripped.
             with contextlib.suppress(_values.Unstorable):
                 return verdict | {"info": _values.encode(output.output_info if verdict["tripped"] else None)}
             return verdict
 
         verdict = await self._verdict(self._next_verdict(subject), ask)
+        if edits and "edits" in verdict:
+            self.is_output_edited = True
+            edits.restore([] if live else [verdict["edits"]])
         return (
             live[0]
             if live
@@ -282,7 +297,8 @@ class Steps:
         async def run(context: Any, agent: Agent[Any], agent_output: Any) -> OutputGuardrailResult:
             self._open_verdicts += 1
             subject = f"output/{guardrail.get_name()}"
-            output = await self._judge(subject, lambda: guardrail.run(context, agent, agent_output))
+            edits = self._edits = self._edits or Changes(self._turn, agent_output)
+            output = await self._judge(subject, lambda: guardrail.run(context, agent, agent_output), edits)
             self._open_verdicts -= not output.tripwire_triggered
             return OutputGuardrailResult(guardrail, agent_output, agent, output)
 
@@ -339,16 +355,22 @@ class Steps:
                 return error_outcome(result.output)
             return outcome_of(result.output, tool, context)
 
+        async def stored_call() -> Json:
+            return {"repeats": True} if self._is_too_large(outcome := await call()) else outcome
+
         # The stored calls of this response have ended before any that runs now.
         names = (self._name_for("tool", it["call_id"]) for it in self._stored_calls(self._responses))
         self._changes.restore(steps[it] for it in names if it in self._earlier and is_outcome(steps[it]))
         self._begun.add(id)
         try:
-            stored = await self._step(name, call, tool._is_agent_tool)
+            stored = await self._step(name, stored_call, tool._is_agent_tool)
+            is_replay = not live
+            if is_replay and self._is_inner and "repeats" in stored:
+                stored = await call()
         except (Fail, Postpone) as ending:
             self._root.ending = ending
             raise
-        value = live[0] if live else await self._replay(stored, tool, context)
+        value = await self._replay(stored, tool, context) if is_replay else live[0]
         if is_outcome(stored) and _content.has_media(stored["output"]):
             self._media[str(value)] = stored["output"]
         return value
@@ -429,6 +451,21 @@ class Steps:
             get_response=lambda *args, **options: self._get(model, args, options),
         )
 
+    def _is_too_large(self, result: Json) -> bool:
+        """An inner run makes such a call again in a replay, which only a tool that was cut short needs."""
+        return self._is_inner and len(json.dumps(result)) > _MAX_BYTES
+
+    async def _response_step(self, ask: Callable[[], Awaitable[Json]]) -> Json:
+        async def stored_answer() -> Json:
+            response = await ask()
+            # A response with calls must keep their ids.
+            is_last = all(it["type"] != "function_call" for it in response["output"])
+            return {"output": [], "repeats": True} if is_last and self._is_too_large(response) else response
+
+        is_stored = self._next_response in self._turn.steps
+        stored: Json = await self._turn.step(self._next_response, stored_answer)
+        return await ask() if is_stored and "repeats" in stored else stored
+
     def _note(self, response: Json) -> None:
         self._responses += 1
         self._calls.update(item.get("call_id") or item.get("id") for item in response["output"])
@@ -442,7 +479,7 @@ class Steps:
             await self._await_screenings()
             return {"guarded": sorted(self._guarded)} | responses.stored_response(live[0])
 
-        self._note(stored := await self._turn.step(self._next_response, ask))
+        self._note(stored := await self._response_step(ask))
         return live[0] if live else responses.response_of(stored)
 
     async def _stream(self, model: Model, args: Any, options: Any) -> AsyncGenerator[Any, None]:
@@ -462,7 +499,7 @@ class Steps:
             await self._await_screenings()
             return {"guarded": sorted(self._guarded)} | responses.stored_event(completed)
 
-        step = asyncio.create_task(self._turn.step(self._next_response, ask))
+        step = asyncio.create_task(self._response_step(ask))
         step.add_done_callback(lambda _: events.put_nowait(None))
         try:
             while (event := await events.get()) is not None:
@@ -477,11 +514,14 @@ class Steps:
         yield completed or responses.event_of(response)
 
     def inner(self, caller: Caller, agent: Agent[Any], input: Any, context: Any) -> Steps:
-        """A run with another input than the stored one is another run."""
-        subject = "" if caller.is_agent else digest(_parts.as_text([agent.name, as_json(input)]))
+        """A run with another input, instructions or context than the stored one is another run."""
+        context = context.context if isinstance(context, RunContextWrapper) else context
+        subject = ""
+        if not caller.is_agent:
+            given = _values.data_in([agent.instructions, None if context is self._context else context])
+            subject = digest(json.dumps([agent.name, as_json(input), given]))
         caller.counts[subject] += 1
         prefix = digest(f"{caller.name}/{subject}/{caller.counts[subject]}")[:16]
-        context = context.context if isinstance(context, RunContextWrapper) else context
         caller.runs.append(steps := Steps(self._turn, f"{prefix}-", context, self))
         return steps
 

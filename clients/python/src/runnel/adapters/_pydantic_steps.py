@@ -70,7 +70,6 @@ class _Caller:
 
     steps: Steps
     name: str
-    loop: asyncio.AbstractEventLoop
     is_running: bool = True
     # Whether it has emitted an event or enqueued a message, which its stored result would lack.
     has_spoken: bool = False
@@ -88,6 +87,8 @@ class Steps(AbstractCapability[Any]):
     ) -> None:
         self._turn, self._name, self._earlier, self._outer = turn, name, earlier, outer
         self._root: Steps = outer.steps._root if outer else self
+        self._loop: asyncio.AbstractEventLoop = outer.steps._loop if outer else asyncio.get_running_loop()
+        self.deps: Any = None
         self._log = StepLog(turn, lambda number: f"model-{_prefix_of(name)}{number}")
         self._stored_responses = self._log.texts()
         self._stored_steps = set(turn.steps)
@@ -116,9 +117,9 @@ class Steps(AbstractCapability[Any]):
             ctx.root_capability.apply(capabilities.append)
         judges = (it for it in capabilities if not isinstance(it, Steps) and _is_judge(it))
         self.has_judges = bool(getattr(ctx.agent, "_output_validators", None) or any(judges))
-        self._changes = Changes(self._turn, ctx.deps)
-        prefixes = tuple(f"tool-{_prefix_of(it)}" for it in self._earlier)
-        self._changes.restore(it for name, it in self._turn.steps.items() if name.startswith(prefixes))
+        self.deps, self._changes = ctx.deps, Changes(self._turn, ctx.deps)
+        if prefixes := tuple(f"tool-{_prefix_of(it)}" for it in self._earlier):
+            self._changes.restore(it for name, it in self._turn.steps.items() if name.startswith(prefixes))
         with self._calling(self._name):
             return await handler()
 
@@ -187,12 +188,13 @@ class Steps(AbstractCapability[Any]):
 
     @property
     def _is_left(self) -> bool:
-        """Whether the run has outlasted what began it, and perhaps the turn."""
-        return self._outer is not None and not self._outer.is_running
+        """Whether the run is in another thread, or has outlasted what began it. It is then only billed."""
+        is_in_thread = asyncio.get_running_loop() is not self._loop
+        return self._outer is not None and (is_in_thread or not self._outer.is_running)
 
     @contextlib.contextmanager
     def _calling(self, name: str) -> Iterator[_Caller]:
-        outside = _caller.set(caller := _Caller(self, name, asyncio.get_running_loop()))
+        outside = _caller.set(caller := _Caller(self, name))
         try:
             yield caller
         finally:
@@ -206,7 +208,11 @@ class Steps(AbstractCapability[Any]):
 
     def bill(self, response: ModelResponse) -> None:
         if (usage := response.usage).input_tokens or usage.output_tokens:
-            self._turn.add_usage(input_tokens=usage.input_tokens, output_tokens=usage.output_tokens)
+            amounts = {"input_tokens": usage.input_tokens, "output_tokens": usage.output_tokens}
+            if asyncio.get_running_loop() is self._loop:
+                self._turn.add_usage(**amounts)
+            else:
+                self._loop.call_soon_threadsafe(lambda: self._turn.add_usage(**amounts))
 
     async def store(self, response: ModelResponse) -> None:
         if not self._is_left:
@@ -265,14 +271,25 @@ def _is_judge(capability: AbstractCapability[Any]) -> bool:
     )
 
 
+def _subject_of(agent: Agent[Any, Any], prompt: Any, options: Json, outer_deps: Any) -> str:
+    """A run with another prompt, instructions, history or dependencies than the stored one is another run."""
+    instructions = [it.instruction for it in agent._instructions], agent._system_prompts
+    history = [
+        getattr(it, "content", None)
+        for message in options.get("message_history") or []
+        for it in message.parts
+    ]
+    deps = None if options.get("deps") is outer_deps else options.get("deps")
+    given = _values.data_in([instructions, options.get("instructions"), deps])
+    return digest(json.dumps([as_json(prompt), _values.data_in(history), given]))
+
+
 def _wrap_iter(original: Any) -> Any:
     @functools.wraps(original)
     def iter(self: Agent[Any, Any], user_prompt: Any = None, **options: Any) -> Any:
         caller, given = _caller.get(), options.get("capabilities") or []
-        is_inner = caller and caller.is_running and asyncio._get_running_loop() is caller.loop
-        if caller and is_inner and not any(isinstance(it, Steps) for it in given):
-            # A run with another prompt than the stored one is another run.
-            caller.runs[subject := digest(_parts.as_text(as_json(user_prompt)))] += 1
+        if caller and caller.is_running and not any(isinstance(it, Steps) for it in given):
+            caller.runs[subject := _subject_of(self, user_prompt, options, caller.steps.deps)] += 1
             name = f"{caller.name}/{subject}/{caller.runs[subject]}"
             options["capabilities"] = [*given, Steps(caller.steps._turn, name, outer=caller)]
         return original(self, user_prompt, **options)

@@ -16,6 +16,8 @@ import pathlib
 import sys
 import types
 import uuid
+import zoneinfo
+from collections import Counter, OrderedDict, deque
 from collections.abc import Callable
 from typing import Any
 
@@ -24,6 +26,7 @@ from pydantic import BaseModel, TypeAdapter
 Tree = Any
 
 _COLLECTIONS: dict[str, type] = {it.__name__: it for it in (list, tuple, set, frozenset)}
+_MAPPINGS: dict[str, type] = {it.__name__: it for it in (dict, Counter, OrderedDict)}
 _DATES = (datetime.datetime, datetime.date, datetime.time, datetime.timedelta)
 _SCALARS: dict[type, TypeAdapter[Any]] = {it: TypeAdapter(it) for it in (*_DATES, decimal.Decimal, uuid.UUID)}
 _SCALARS[type(pathlib.Path())] = TypeAdapter(pathlib.Path)
@@ -36,6 +39,8 @@ _RESOURCES = {
 }
 # The slots in which a Pydantic model keeps what is no field.
 _MODEL_SLOTS = ("__pydantic_fields_set__", "__pydantic_extra__", "__pydantic_private__")
+# A step's JSON may be nested 128 deep, and a tree has two levels for each of its value's.
+_MAX_DEPTH = 56
 
 
 class Unstorable(TypeError):
@@ -44,7 +49,7 @@ class Unstorable(TypeError):
 
 def encode(value: Any) -> Tree:
     try:
-        return _tree(value, (), _importable_name, _refuse)
+        return _tree(value, (), _importable_name, _refuse, None)
     except RuntimeError as error:
         # It is nested too deeply, or another thread is changing it.
         raise Unstorable(str(error)) from None
@@ -53,9 +58,17 @@ def encode(value: Any) -> Tree:
 def fingerprint(value: Any) -> Tree:
     """Differs once the value has changed. A resource, such as a connection, counts by its identity."""
     try:
-        return _tree(value, (), _name, lambda it: ["resource", id(it)])
+        return _tree(value, (), _name, lambda it: ["resource", id(it)], {})
     except RuntimeError:
         return ["resource", id(value)]
+
+
+def data_in(value: Any) -> Tree:
+    """Is the same on every server for equal data. All resources count as equal."""
+    try:
+        return _tree(value, (), _name, lambda _: None, {})
+    except RuntimeError:
+        return None
 
 
 def attributes_of(value: Any) -> dict[str, Any] | None:
@@ -85,12 +98,18 @@ def is_record(value: Any) -> bool:
 
 
 def _tree(
-    value: Any, around: tuple[int, ...], name: Callable[[type], list[str]], other: Callable[[Any], Tree]
+    value: Any,
+    around: tuple[int, ...],
+    name: Callable[[type], list[str]],
+    other: Callable[[Any], Tree],
+    seen: dict[int, tuple[int, Any]] | None,
 ) -> Tree:
+    """With `seen`, an object that comes again is given by its number, since its paths may be countless."""
+
     def inner(it: Any, other: Callable[[Any], Tree] = other) -> Tree:
         if it is None or type(it) is str:
             return it
-        return _tree(it, (*around, id(value)), name, other)
+        return _tree(it, (*around, id(value)), name, other, seen)
 
     kind = type(value)
     if kind is int and value.bit_length() > 53:
@@ -101,14 +120,27 @@ def _tree(
         return value
     if kind is bytes:
         return ["bytes", base64.b64encode(value).decode()]
+    if kind is datetime.datetime and isinstance(value.tzinfo, zoneinfo.ZoneInfo) and value.tzinfo.key:
+        return ["zoned", value.replace(tzinfo=None).isoformat(), value.tzinfo.key, value.fold]
     if kind in _SCALARS:
         return ["scalar", kind.__name__, _SCALARS[kind].dump_python(value, mode="json")]
     if id(value) in around:
         return other(value)
+    if seen is None and len(around) > _MAX_DEPTH:
+        raise Unstorable("it is nested too deeply")
     if isinstance(value, enum.Enum):
         return ["enum", *name(kind), inner(value.value)]
-    if kind is dict:
-        return ["dict", *([inner(key), inner(it)] for key, it in value.items())]
+    if seen is not None:
+        if id(value) in seen:
+            return ["seen", seen[id(value)][0]]
+        # The entry keeps the object alive, so that no other gets its id.
+        seen[id(value)] = len(seen), value
+    if kind in _MAPPINGS.values():
+        return [kind.__name__, *([inner(key), inner(it)] for key, it in value.items())]
+    if kind is deque:
+        return ["deque", value.maxlen, *map(inner, value)]
+    if kind in (set, frozenset):
+        return [kind.__name__, *sorted(map(inner, value), key=repr)]
     if kind in _COLLECTIONS.values():
         return [kind.__name__, *map(inner, value)]
     if isinstance(value, tuple) and hasattr(kind, "_fields"):
@@ -125,6 +157,9 @@ def _tree(
     except Unstorable:
         if other is _refuse:
             raise
+        # What lies inside it has not been given after all.
+        while seen and id(value) in seen:
+            seen.popitem()
         return other(value)
 
 
@@ -144,8 +179,13 @@ def decode(tree: Tree) -> Any:
             return next(it for kind, it in _SCALARS.items() if kind.__name__ == rest[0]).validate_python(
                 rest[1]
             )
-        case "dict":
-            return {decode(key): decode(it) for key, it in rest}
+        case "zoned":
+            zone = zoneinfo.ZoneInfo(rest[1])
+            return datetime.datetime.fromisoformat(rest[0]).replace(tzinfo=zone, fold=rest[2])
+        case "deque":
+            return deque(map(decode, rest[1:]), rest[0])
+        case _ if tag in _MAPPINGS:
+            return _MAPPINGS[tag]({decode(key): decode(it) for key, it in rest})
         case "enum" if issubclass(kind := _class_at(*rest[:2]), enum.Enum):
             return kind(decode(rest[2]))
         case "named":
