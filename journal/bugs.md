@@ -995,3 +995,11 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [4579](4579-an-interrupted-backup-filled-the-archive.md) An interrupted backup kept the room that the next one needed, and no prune removed it.
 - [4518](4518-three-faults-in-the-fixes-of-erasure.md) Three faults in the fixes of erasure.
 - [4519](4519-four-bugs-that-stay-open.md) Four bugs that stay open.
+- [4770](4770-inner-runs-got-each-other-s-answers.md) An inner run got another run's stored answer.
+- [4771](4771-back-references-froze-a-server.md) A context with back-references froze its server.
+- [4772](4772-ordinary-contexts-failed-their-turns.md) Ordinary contexts and results failed their turns.
+- [4773](4773-a-graph-s-values-were-refused.md) A graph's values that had worked were refused.
+- [4774](4774-an-inner-agent-s-image-failed-its-run.md) An inner agent's large result failed its run.
+- [4775](4775-a-redacted-output-was-stored-whole.md) An output that a guardrail had redacted was stored whole.
+- [4776](4776-a-run-in-a-thread-was-not-billed.md) A Pydantic AI run in a tool's thread was not billed.
+- [4777](4777-what-a-context-still-loses.md) Open: an agent's context does not always come back as it was.
