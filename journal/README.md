@@ -448,6 +448,4 @@ When you add an entry, add one line for it to the list where it belongs.
 - [4692](4692-commands-committed-a-pipe-s-buffer.md) Commands committed a pipe's buffer.
 - [4695](4695-a-batch-hid-failed-lines.md) A batch hid its failed lines, and stored behind them.
 - [4697](4697-a-streaming-body-was-no-ordinary-writer.md) A streaming body was no ordinary writer.
-- [4600](4600-a-removal-has-one-point-of-no-return.md) A removal has one point of no return.
-- [4601](4601-the-standby-is-fenced.md) The standby is fenced.
 - [4731](4731-an-effect-apart-from-its-outcome.md) With a transform, the AI SDK's adapter stores a call's effect apart from its outcome.

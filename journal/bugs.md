@@ -764,7 +764,6 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [2331](2331-the-browser-example-displaced-a-newer-tab.md) The browser example displaced a newer tab.
 - [2332](2332-a-token-function-that-hung-was-never-asked-again.md) A token function that hung was never asked again.
 - [2333](2333-threads-under-gevent-leaked-files-or-never-ran.md) Threads under gevent leaked files or never ran.
-- [2334](2334-a-waiting-producer-used-up-its-rate.md) A waiting producer used up its rate.
 - [2335](2335-a-nearly-full-topic-waited-for-a-thousand-recounts.md) A nearly full topic waited for a thousand recounts.
 - [2336](2336-loans-that-were-borrowed-ahead-starved-their-channels.md) Loans that were borrowed ahead starved their channels.
 - [2337](2337-an-authority-with-other-line-ends-was-never-dropped.md) An authority with other line ends was never dropped.
