@@ -250,6 +250,7 @@ When you add an entry, add one line for it to the list where it belongs.
 - [4640](4640-one-program-run-twice.md) A suite runs each program with its framework alone and through turns, with a kill and a stop at each step.
 - [4641](4641-a-replay-of-an-openai-agent-calls-nothing.md) An OpenAI agent's verdicts, context and inner runs are stored, so a replay changes no outcome.
 - [4642](4642-pydantic-ai-behind-ag-ui.md) A capability makes Pydantic AI's responses and tools steps, behind its AG-UI adapter.
+- [4777](4777-what-a-context-still-loses.md) What an agent's context still loses, and why no guess mends it.
 - [4643](4643-answers-wait-for-their-judges.md) A text that a guardrail may reject is held back, and a graph's changes in place are stored.
 
 ## Streams and HTTP
