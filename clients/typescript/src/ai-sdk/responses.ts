@@ -1,6 +1,13 @@
 /** Makes each response of a model a step, and plays a stored one back in place of the model. */
 
-import { type LanguageModel, type LanguageModelMiddleware, gateway, wrapLanguageModel } from "ai";
+import {
+  type LanguageModel,
+  type LanguageModelMiddleware,
+  type StopCondition,
+  type ToolSet,
+  gateway,
+  wrapLanguageModel,
+} from "ai";
 
 import type { Turn } from "../turns/attempt.js";
 import type { Calls } from "./calls.js";
@@ -11,6 +18,9 @@ type Chunk = Response["stream"] extends ReadableStream<infer Each> ? Each : neve
 
 /** These say nothing that the rest of a whole response does not. */
 const UNSTORED = ["stream-start", "raw", "ping", "tool-input-start", "tool-input-delta", "tool-input-end"];
+
+/** The ids of each attempt's calls. All runs of a turn share them, since an id goes into a key for idempotency. */
+const usedIds = new WeakMap<Turn, Set<string>>();
 
 /** The responses of one run, which are numbered in their order. */
 export class Responses {
@@ -23,7 +33,17 @@ export class Responses {
     private readonly run: string,
     private readonly calls: Calls,
   ) {
+    if (!usedIds.has(turn)) usedIds.set(turn, new Set());
     while (turn.steps.has(this.#nameOf(this.stored + 1))) this.stored++;
+  }
+
+  /** A condition of `stopWhen` that ends no later attempt where an earlier one has gone on, which would drop calls. */
+  steppedCondition(isOver: StopCondition<ToolSet>, index: number): StopCondition<ToolSet> {
+    return (state) => {
+      if (this.#count < this.stored) return false;
+      if (!this.calls.hasInexact) return isOver(state);
+      return this.turn.step(`${this.run}/stop-${this.#count}-${index}`, async () => !!(await isOver(state)));
+    };
   }
 
   #nameOf(number: number): string {
@@ -59,7 +79,10 @@ export class Responses {
         (chunks) => {
           this.#count++;
           for (const chunk of chunks) {
-            if (chunk.type === "tool-call") this.calls.add(chunk.toolCallId);
+            if (chunk.type === "tool-call") {
+              this.calls.add(chunk.toolCallId);
+              usedIds.get(this.turn)!.add(chunk.toolCallId);
+            }
             if (!isLive || chunk.type === "finish") reader?.enqueue(playedBack(chunk));
           }
           reader?.close();
@@ -72,16 +95,19 @@ export class Responses {
   }
 
   async #record(stream: ReadableStream<Chunk>, passOn: (chunk: Chunk) => void): Promise<Chunk[]> {
-    const [chunks, ids] = [[] as Chunk[], new Set<string>()];
+    const [chunks, ids, used] = [[] as Chunk[], [] as string[], usedIds.get(this.turn)!];
     for await (let chunk of stream) {
       if (chunk.type === "error") throw chunk.error;
       if (chunk.type === "tool-call" && !chunk.providerExecuted) {
         // Some models reuse their ids, even within a response.
         let toolCallId = chunk.toolCallId;
-        for (let copy = 2; ids.has(toolCallId) || this.calls.has(toolCallId); copy++)
+        for (let copy = 2; ids.includes(toolCallId) || used.has(toolCallId); copy++)
           toolCallId = `${chunk.toolCallId}-${copy}`;
-        ids.add(toolCallId);
         chunk = { ...chunk, toolCallId };
+      }
+      if (chunk.type === "tool-call" && !ids.includes(chunk.toolCallId)) {
+        ids.push(chunk.toolCallId);
+        this.calls.expect(ids);
       }
       if (chunk.type === "finish") this.turn.addUsage(usageOf(chunk));
       else passOn(chunk);
