@@ -17,3 +17,6 @@ The first three come from guessing which of the application's objects belong to 
 | Fail the turn if the old value differs | Every shared counter would fail turns after their approvals. |
 | Count an object as shared if an earlier turn's context had it | That keeps the earlier context alive, with its open transactions, since a dict has no weak reference. |
 | Have the application name the part that is the turn's | It needs no guess, but is a new option. |
+
+**The first option was then built after all.** The overwritten ledger was a new loss, whereas the field that begins afresh loses its change as it did at `38686322`. It also removes the guess by an object's identity.
+`test_another_server_s_shared_object_is_not_set_back` now passes, and `test_a_change_to_what_each_attempt_makes_afresh_comes_back` is the expected failure.

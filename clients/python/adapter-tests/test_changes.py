@@ -112,6 +112,13 @@ def test_an_object_that_turns_share_is_not_set_back() -> None:
     assert ledger == ["mine", "another turn's"]
 
 
+def test_another_server_s_shared_object_is_not_set_back() -> None:
+    first, second = {"ledger": ["old"], "stock": 100}, {"ledger": ["another turn's"], "stock": 40}
+    result = stored(changes_of(first), lambda: first.update(ledger=["old", "mine"], stock=99))
+    changes_of(second).restore([result])
+    assert second == {"ledger": ["another turn's"], "stock": 40}
+
+
 def test_a_change_that_would_not_come_back_is_refused() -> None:
     context = Context()
     result = stored(changes_of(context), lambda: context.queue.append(threading.Lock()))

@@ -15,8 +15,6 @@ from parity import Call, Program, World, compare
 from test_changes import changes_of, stored
 from test_parity_openai_agents import Customer, program, then_refund, tool
 
-from runnel.adapters import _changes
-
 pytestmark = pytest.mark.xfail(strict=True, raises=AssertionError, reason="see docs/known-issues.md")
 
 
@@ -24,12 +22,10 @@ def with_context(context: Callable[[], Any], change: Callable[[Any], object]) ->
     return lambda world: program(*then_refund(world, tool(world, "change", change)), context=context)
 
 
-def test_another_server_s_shared_object_is_not_set_back(monkeypatch: pytest.MonkeyPatch) -> None:
-    first: list[str] = []
-    result = stored(changes_of({"ledger": first}), lambda: first.append("mine"))
-    monkeypatch.setattr(_changes, "_PROCESS", "another")
-    changes_of({"ledger": (second := ["another turn's"])}).restore([result])
-    assert "another turn's" in second
+def test_a_change_to_what_each_attempt_makes_afresh_comes_back() -> None:
+    first, second = {"id": "the first attempt's"}, {"id": "the second attempt's"}
+    changes_of(second).restore([stored(changes_of(first), lambda: first.update(id="the tool's"))])
+    assert second == first
 
 
 class Basket:

@@ -8,7 +8,6 @@ from __future__ import annotations
 
 import functools
 import json
-import uuid
 from collections import Counter, deque
 from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass
@@ -20,8 +19,6 @@ from ._records import digest
 
 Json = dict[str, Any]
 
-# With an object's `id`, this tells whether a replay has the very object that the step has changed.
-_PROCESS = uuid.uuid4().hex
 _ABSENT = object()
 _ATOMS = {type(None), bool, int, float, str}
 # A change to an object that a context has in many places is stored for so many of them, the nearest first.
@@ -69,9 +66,8 @@ class Changes:
             if (members := _members_of(current)) is None:
                 raise _values.Unstorable(f"the run's context has no place for a stored change of {path}")
             owner, current = current, members.get(key, _ABSENT)
-        is_same_object = change["object"] == _identity(owner, current)
-        if is_first and is_same_object and change["before"] != _digest(current):
-            # It is shared between attempts, so it has the change, and perhaps those of other turns.
+        if is_first and change["before"] != _digest(current):
+            # It is not what the step has changed. Attempts or turns may share it, and then it has their changes.
             return
         if "lost" in change:
             place = ".".join(map(str, path)) or "it"
@@ -145,8 +141,7 @@ def _differences(first: _Snapshot, last: _Snapshot) -> Iterator[Json]:
 
 
 def _change(before: _Snapshot, after: _Snapshot, owner: Any, path: list[Any]) -> Iterator[Json]:
-    change: Json = {"path": [], "object": _identity(owner, after.value)}
-    change["before"] = before.digest or _digest(before.value)
+    change: Json = {"path": [], "before": before.digest or _digest(before.value)}
     try:
         change["path"] = [*map(_values.encode, path)]
         yield change if after.value is _ABSENT else change | {"value": _values.encode(after.value)}
@@ -170,10 +165,6 @@ def _members_of(value: Any) -> dict[Any, Any] | None:
 def _setter_of(owner: Any) -> Callable[[str, Any], None]:
     """The attribute has passed the class's own checks when the step set it."""
     return lambda name, value: object.__setattr__(owner, name, value)
-
-
-def _identity(owner: Any, value: Any) -> str:
-    return f"{_PROCESS}-{id(value if type(value) in (list, deque, set) else owner)}"
 
 
 def _digest(value: Any) -> str:
