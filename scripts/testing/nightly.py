@@ -28,7 +28,12 @@ FUZZERS = ("fuzz-http", "fuzz-native")
 # The slowest case needs this many seconds.
 CASE_LIMIT = 1500
 # Some cases let these builds write the data that they open.
-EARLIER_BUILDS = {"OLD_RUNNEL": "a6452b6b", "OLDER_RUNNEL": "4c8de10f", "EARLIER": "38686322"}
+EARLIER_BUILDS = {
+    "OLD_RUNNEL": "a6452b6b",
+    "OLDER_RUNNEL": "4c8de10f",
+    "EARLIER": "38686322",
+    "FORMAT_7_BUILD": "34fe1255",
+}
 # The lines of a part's output that the summary repeats.
 VERDICT = re.compile(
     r"^(?:Reproductions:|FAILED |\d+ of \d+ mutants |\S+ (?:failed|passed unexpectedly|not set up) \().*",
