@@ -14,6 +14,6 @@
 | Folders that `38686322` had left in the first loop, after 9 kills | 2 GiB | | 757 MiB, and replayed in about 40 s |
 | Folders that it had left in the third, after 19 kills | 2 GiB | | 1,260 MiB, and replayed in about 15 s |
 
-**Cost.** Such sends are taken only as fast as checkpoints save them. The first case's 800,000 took 64 s at a load of 40, where the tester's took 8 s and then killed the nodes.
+**Cost.** Such sends are taken only as fast as checkpoints save them. The first case's 800,000 took 64 s at a load of 40, where the independent test's took 8 s and then killed the nodes.
 
 **Tests.** The scripts in `memory.rs`, with the mutants `memory-replay-takes-no-checkpoints`, `memory-ignores-unread-keys` and `memory-lookups-ignore-full-tables`.

@@ -4,7 +4,7 @@
 
 **Cause.** An inbox yielded after 6.4 ms, however long the scheduler's round was.
 
-**Fix.** It goes on for 64 ms while it gives outcomes, or messages of holds with at most 128 waiting. The tester measured 0.7 s for everything with that. Without any bound, an application that works for 10 ms on each event would keep its sockets unread for many seconds.
+**Fix.** It goes on for 64 ms while it gives outcomes, or messages of holds with at most 128 waiting. The independent test measured 0.7 s for everything with that. Without any bound, an application that works for 10 ms on each event would keep its sockets unread for many seconds.
 
 **Costs and limits.** Other tasks may wait 64 ms for each inbox. The threshold has moved tenfold, and is not gone. Outcomes still go ahead of holds that are behind.
 

@@ -45,7 +45,7 @@ Each area's fixes then had a test of their own. **Most of what those found, the 
 | Turns | 11 | 9 | 5 |
 | Libraries and HTTP | 6 | 6 | 0 |
 | The AI SDK | 11 | 6 | 1 |
-| Python adapters | 10 | Most | 4 |
+| Python adapters | 10 | 7 | 4 |
 
 The worst was a restore over a staging cluster that stopped production's nodes. The fixes of these finds have had **no second independent test**, and nor have 4513 to 4518.
 The same tests read the changed tests, and found seven that had become weaker. Six are strict again, and the read-only token in Python's `test_tokens.py` is not.
@@ -63,6 +63,7 @@ Most new cases were run once more on the merged code, before the last of these f
 | The fenced standby | A first copy takes three more round trips, and each deletion leaves a small channel. |
 | Memory | Holds and follows must fit in 3/16 of a node's. Small sends to large records go only as fast as checkpoints. |
 | Guardrails | Readers get no text until the guardrails have passed. |
+| Contexts that come back | Each tool call reads the whole context, which takes 2 to 3 s for 50,000 models. An inner run whose instructions have the time gets new keys after a kill. |
 
 [The changelog](../CHANGELOG.md) has each break with its step.
 

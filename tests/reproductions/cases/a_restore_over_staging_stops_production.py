@@ -1,7 +1,7 @@
 """A staging cluster is refreshed from production's archive, and every node of production stops for good.
 
 The promises: `--replace` "takes the id of the cluster that was last in service, and that cluster's nodes stop" (docs/operate/disasters.md),
-and issue 77: no command destroys more than it was told to. Production's id is never given, and no new node has one of its addresses.
+and no command destroys more than it was told to. Production's id is never given, and no new node has one of its addresses.
 The trigger: `restore --replace STAGING --above 0`, as the first refusal advises. With CONTROL=1 the restore has `--as-copy`.
 """
 
