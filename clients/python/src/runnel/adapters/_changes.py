@@ -67,7 +67,7 @@ class Changes:
                 raise _values.Unstorable(f"the run's context has no place for a stored change of {path}")
             owner, current = current, members.get(key, _ABSENT)
         if is_first and change["before"] != _digest(current):
-            # It is not what the step has changed. Attempts or turns may share it, and then it has their changes.
+            # The step found another value. Turns may share this one, which then has their changes.
             return
         if "lost" in change:
             place = ".".join(map(str, path)) or "it"
