@@ -17,6 +17,9 @@ use crate::world::{REBUILD, World};
 const QUIET: Duration = Duration::from_secs(5);
 /// One that keeps changing for this long never stops.
 const RESTLESS: Duration = Duration::from_secs(300);
+/// For so long after much damage, a disk is given no replica.
+const UNFIT: Duration = Duration::from_secs(60);
+const SHARED_ZONE: &str = "a shard's replicas share a zone";
 const LOOK: Duration = millis(250);
 
 /// In how many zones some members are. One without a zone is a zone of its own.
@@ -52,7 +55,7 @@ impl World {
     /// Each step is given as long as a rebuild, and besides that what the throttle makes its transfers take.
     pub fn await_rest(&mut self) {
         let (began, mut version) = (self.now(), 0);
-        let (mut changed_at, mut unrest_at) = (began, began);
+        let (mut changed_at, mut unrest_at, mut fit_at) = (began, began, began);
         while self.now() < unrest_at + QUIET {
             self.vouch_where_witnesses_are_lost();
             let stays = |member: &&Member| !member.draining && !self.is_lost(NodeId(member.id));
@@ -70,8 +73,12 @@ impl World {
             }
             if let Some(why) = self.unrest() {
                 unrest_at = self.now();
+                let awaits_a_disk = why.starts_with(SHARED_ZONE)
+                    && self.now() < began + UNFIT
+                    && self.has_only_unfit_zones_left();
+                fit_at = if awaits_a_disk { self.now() } else { fit_at };
                 assert!(
-                    self.now() < changed_at + REBUILD + self.throttled_for(),
+                    self.now() < (changed_at + REBUILD + self.throttled_for()).max(fit_at + QUIET),
                     "the cluster is stuck: {why}\n{}",
                     self.describe_nodes()
                 );
@@ -84,6 +91,17 @@ impl World {
             self.run_for(LOOK);
         }
         self.coverage.reach("rests_checked");
+    }
+
+    /// Whether each shard that is out of place could spread only to nodes whose disks have just had much damage.
+    fn has_only_unfit_zones_left(&self) -> bool {
+        let cluster = self.cluster();
+        cluster.shards.iter().all(|shard| {
+            let Some(why) = self.shard_unrest(shard) else { return true };
+            let own = || shard.node_ids().filter_map(|node| cluster.member(node));
+            let mut takers = self.open_members().filter(|&it| zones(own().chain([it])) > zones(own()));
+            why == SHARED_ZONE && takers.all(|it| self.has_unfit_disk(NodeId(it.id)))
+        })
     }
 
     /// Those that may have replicas.
@@ -151,7 +169,7 @@ impl World {
         if nodes.len() < self.open_members().count().min(REPLICAS) {
             Some("a shard has too few replicas")
         } else if zones(members) < zones(self.open_members()).min(REPLICAS) {
-            Some("a shard's replicas share a zone")
+            Some(SHARED_ZONE)
         } else {
             (self.members_of(ShardId(shard.id)) != nodes)
                 .then_some("a shard has other members than its nodes")

@@ -157,7 +157,7 @@ impl Node {
         let has_stalled_read = self.workers.has_stalled_read(now)
             || self.workers.shards().any(|replica| replica.awaits_stalled_index(self.read_context(replica)));
         let reads_hang = has_stalled_read && now >= self.view.pause_grace_until;
-        let cannot_repair = self.workers.shards().any(|replica| replica.has_unfit_disk(now));
+        let cannot_repair = self.has_unfit_disk();
         let is_unfit =
             self.stopping.is_some() || cannot_repair || reads_hang || self.has_worse_disk() || doubts_time;
         self.view.health.reads_crawl = self.workers.local().read_pace.crawls();
@@ -165,6 +165,11 @@ impl Node {
         self.view.is_only_slow = self.view.health.declines_leadership && !is_unfit;
         self.view.health.longest_sync_millis =
             self.view.is_only_slow.then(|| self.fitness.sync_times.longest().as_millis() as u32);
+    }
+
+    /// Whether its disk has had much damage within the last minute. It then leads nothing, and is given no replica.
+    pub fn has_unfit_disk(&self) -> bool {
+        self.workers.shards().any(|replica| replica.has_unfit_disk(self.now))
     }
 
     /// `waited` is for how long the oldest write that is not durable has waited.

@@ -526,6 +526,10 @@ impl World {
         self.process(id).map(|process| process.broker.status())
     }
 
+    pub(crate) fn has_unfit_disk(&self, id: NodeId) -> bool {
+        self.process(id).is_some_and(|process| process.broker.has_unfit_disk())
+    }
+
     /// The time of day by which a running node judges access tokens, in milliseconds since the Unix epoch.
     pub fn time_for_tokens(&self, id: NodeId) -> Option<u64> {
         self.process(id).map(|process| process.broker.time_for_tokens())
