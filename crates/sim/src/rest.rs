@@ -17,7 +17,7 @@ use crate::world::{REBUILD, World};
 const QUIET: Duration = Duration::from_secs(5);
 /// One that keeps changing for this long never stops.
 const RESTLESS: Duration = Duration::from_secs(300);
-/// For so long after much damage, a disk is given no replica.
+/// For so long after much damage or a failed repair, a disk is given no replica.
 const UNFIT: Duration = Duration::from_secs(60);
 const SHARED_ZONE: &str = "a shard's replicas share a zone";
 const LOOK: Duration = millis(250);
@@ -55,7 +55,7 @@ impl World {
     /// Each step is given as long as a rebuild, and besides that what the throttle makes its transfers take.
     pub fn await_rest(&mut self) {
         let (began, mut version) = (self.now(), 0);
-        let (mut changed_at, mut unrest_at, mut fit_at) = (began, began, began);
+        let (mut changed_at, mut unrest_at, mut excused_until) = (began, began, began);
         while self.now() < unrest_at + QUIET {
             self.vouch_where_witnesses_are_lost();
             let stays = |member: &&Member| !member.draining && !self.is_lost(NodeId(member.id));
@@ -73,12 +73,13 @@ impl World {
             }
             if let Some(why) = self.unrest() {
                 unrest_at = self.now();
-                let awaits_a_disk = why.starts_with(SHARED_ZONE)
-                    && self.now() < began + UNFIT
-                    && self.has_only_unfit_zones_left();
-                fit_at = if awaits_a_disk { self.now() } else { fit_at };
+                let is_about_zones = why.starts_with(SHARED_ZONE);
+                if is_about_zones && self.now() < began + UNFIT && self.has_only_unfit_zones_left() {
+                    excused_until = self.now() + QUIET;
+                }
                 assert!(
-                    self.now() < (changed_at + REBUILD + self.throttled_for()).max(fit_at + QUIET),
+                    self.now() < changed_at + REBUILD + self.throttled_for()
+                        || is_about_zones && self.now() < excused_until,
                     "the cluster is stuck: {why}\n{}",
                     self.describe_nodes()
                 );
@@ -93,7 +94,7 @@ impl World {
         self.coverage.reach("rests_checked");
     }
 
-    /// Whether each shard that is out of place could spread only to nodes whose disks have just had much damage.
+    /// Whether each shard that is out of place could spread only to nodes whose disks are unfit.
     fn has_only_unfit_zones_left(&self) -> bool {
         let cluster = self.cluster();
         cluster.shards.iter().all(|shard| {

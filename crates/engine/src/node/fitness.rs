@@ -167,7 +167,7 @@ impl Node {
             self.view.is_only_slow.then(|| self.fitness.sync_times.longest().as_millis() as u32);
     }
 
-    /// Whether its disk has had much damage within the last minute. It then leads nothing, and is given no replica.
+    /// Whether its disk has had much damage or a failed repair within the last minute. It then leads nothing, and is given no replica.
     pub fn has_unfit_disk(&self) -> bool {
         self.workers.shards().any(|replica| replica.has_unfit_disk(self.now))
     }
