@@ -1003,3 +1003,4 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [4518](4518-three-faults-in-the-fixes-of-erasure.md) Three faults in the fixes of erasure.
 - [4519](4519-four-bugs-that-stay-open.md) Four bugs that stay open.
 - [4520](4520-the-judge-did-not-know-an-unfit-disk-s-minute.md) The judge did not know an unfit disk's minute.
+- [4521](4521-the-standby-s-judge-looked-in-the-wrong-order.md) The standby's judge looked in the wrong order.

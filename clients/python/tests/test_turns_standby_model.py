@@ -58,8 +58,10 @@ class World:
 
     async def source_ids(self, name: str) -> set[str]:
         """A closed conversation is past its deletion's point of no return."""
-        ids = {it["id"] for it in await self.turns.read(name)}
-        return set() if (await self.client.inspect(name, topic="turns")).form.closed else ids
+        # After the read, one that was closed might have gone, and would then look open.
+        if (await self.client.inspect(name, topic="turns")).form.closed:
+            return set()
+        return {it["id"] for it in await self.turns.read(name)}
 
     async def judge_events(self, events: list[FeedEvent]) -> None:
         event: Any

@@ -1,0 +1,10 @@
+# 4521. The standby's judge looked in the wrong order
+
+**Found by** CI, once in four runs: "the standby has lost t221, which the source has".
+
+**Cause,** from the audit log's times. The standby rightly deleted a conversation whose source was closed, and the source's channel went 24 ms later.
+The judge read the source's turns, and then asked whether it was closed. A channel that has gone in between is not closed, so its turns counted as living.
+
+**Fix.** The judge asks first, and reads afterwards. That is stricter, since it no longer excuses a closing that comes after its read. Its seeds and faults are the same.
+
+**Test.** `test_no_removal_is_half_done_and_no_follower_undoes_the_standby`.
