@@ -35,6 +35,7 @@ mod scheduling;
 mod stages;
 mod threads;
 mod time_slice;
+mod trial;
 mod token_checker;
 mod untaken;
 mod uptime;

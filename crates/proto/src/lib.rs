@@ -21,6 +21,7 @@ pub mod packing;
 mod position;
 pub mod timing;
 mod topics;
+pub mod trial;
 pub mod varint;
 pub mod versions;
 mod visibility;

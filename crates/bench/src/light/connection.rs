@@ -21,6 +21,7 @@ pub struct Connection {
     /// Plain bytes that have yet to be taken as frames.
     received: BytesMut,
     packing: packing::Client,
+    written_at: std::time::Instant,
 }
 
 impl Connection {
@@ -46,6 +47,7 @@ impl Connection {
             unsent: vec![],
             received: BytesMut::new(),
             packing: packing::Client::default(),
+            written_at: std::time::Instant::now(),
         };
         connection.enqueue(Caller::Client.preamble().to_vec())?;
         Ok(connection)
@@ -61,7 +63,13 @@ impl Connection {
 
     /// Writes as much as the socket takes.
     pub fn flush(&mut self) -> io::Result<()> {
+        if let Some(gap) = runnel_proto::trial::millis("gap") && self.written_at.elapsed() < gap {
+            return Ok(());
+        }
         let frames = self.packing.pack(self.requests.take());
+        if !frames.is_empty() {
+            self.written_at = std::time::Instant::now();
+        }
         self.enqueue(frames)?;
         if !self.unsent.is_empty() {
             match self.socket.write(&self.unsent) {

@@ -60,6 +60,7 @@ pub struct Poller {
     client_events: Option<Events>,
     pub(super) client_interval: Duration,
     clients_due_at: Instant,
+    writes_due_at: Instant,
     /// When the present pass over the clients began, and the one before it.
     pub(super) pass_began_at: Instant,
     previous_pass_began_at: Instant,
@@ -113,6 +114,7 @@ impl Poller {
             client_events: None,
             client_interval: Duration::ZERO,
             clients_due_at: clock.now(),
+            writes_due_at: clock.now(),
             pass_began_at: clock.now(),
             previous_pass_began_at: clock.now(),
             is_pass_sliced: false,
@@ -268,7 +270,7 @@ impl Poller {
         if self.has_client_interval() && self.clock.now() >= self.clients_due_at {
             self.begin_client_pass(network, broker);
         }
-        self.slice_ends_at = self.is_pass_sliced.then(|| Instant::now() + PASS_SLICE);
+        self.slice_ends_at = self.is_pass_sliced.then(|| Instant::now() + runnel_proto::trial::millis("pass").unwrap_or(PASS_SLICE));
     }
 
     pub fn has_further_slice(&self) -> bool {
@@ -284,7 +286,11 @@ impl Poller {
         self.is_pass_sliced = !self.is_write_due && self.clients_to_read.is_empty();
         self.clients_due_at = self.clock.next_multiple_of(self.client_interval);
         self.previous_pass_began_at = std::mem::replace(&mut self.pass_began_at, now);
-        self.is_write_due = true;
+        let every = runnel_proto::trial::millis("write").unwrap_or_default();
+        if now >= self.writes_due_at {
+            self.is_write_due = true;
+            self.writes_due_at = now + every.saturating_sub(self.client_interval / 2);
+        }
         // There is room for an event of every connection, so one call finds them all.
         let wanted = network.connections.len().next_power_of_two();
         let kept = self.client_events.take().filter(|events| events.capacity() >= wanted);
@@ -347,6 +353,16 @@ impl Poller {
                 connection.written_in_pass = Some(poller.pass_began_at);
                 let ending = connection.flush(broker, &network.totals).err();
                 poller.for_control.endings.extend(ending.map(|ending| (key, ending)));
+            }
+            if matches!(connection.party, Party::Node(_)) {
+                if let Some(wait) = crate::trial::socket_wait(connection.link.outlet.as_raw_fd()) {
+                    runnel_proto::time!("link_socket", wait, wait.as_micros().max(1));
+                    runnel_proto::time!("link_socket_each", wait, 1);
+                }
+            } else if key % 16 == 0
+                && let Some(wait) = crate::trial::socket_wait(connection.link.outlet.as_raw_fd())
+            {
+                runnel_proto::time!("client_socket", wait, 1);
             }
             while connection.readable && total < budget && !connection.is_held_back() {
                 if matches!(connection.party, Party::Node(_)) && connection.link.received.is_empty() {

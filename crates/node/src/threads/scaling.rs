@@ -105,9 +105,12 @@ impl<'scope, 'env> Scaling<'scope, 'env> {
             false if let Some(workers) = for_replay => workers.min(most),
             false => self.policy.review(load, most),
         };
+        let wanted = runnel_proto::trial::knob("workers").map_or(wanted, |it| (it as usize).min(most));
         let workers = self.start_threads(wanted, paused, now);
         if workers > 1 {
             let interval = load.client_interval(self.active_clients, self.work_per_second);
+            let interval = runnel_proto::trial::millis("interval").unwrap_or(interval);
+            runnel_proto::time!("interval", interval, 1);
             for thread in paused.workers.iter_mut() {
                 paused.shared.network.set_client_interval(&mut thread.poller, interval);
             }
@@ -137,6 +140,8 @@ impl<'scope, 'env> Scaling<'scope, 'env> {
             balance::calibrate(items, &busy);
             if self.config.shuffles_workers {
                 items.iter_mut().for_each(|item| item.worker = rand::random_range(0..workers));
+            } else if workers == 2 && runnel_proto::trial::knob("roles").is_some() {
+                items.iter_mut().for_each(|item| item.worker = usize::from(item.is_client));
             } else if workers == busy.len() {
                 balance::even_out(items, workers);
             } else {
