@@ -108,6 +108,10 @@ impl Poller {
         if !std::mem::take(&mut self.has_large_write) && !is_over {
             return;
         }
+        if is_over && runnel_proto::trial::knob("byhost").is_some() {
+            let hosts = &self.hosts;
+            self.to_write.sort_unstable_by_key(|&key| (hosts.get(key).copied().flatten(), key));
+        }
         let mut keys = std::mem::take(&mut self.to_write).into_iter();
         for key in keys.by_ref() {
             self.with(key, network, |poller, connection| {

@@ -61,6 +61,7 @@ pub struct Poller {
     pub(super) client_interval: Duration,
     clients_due_at: Instant,
     writes_due_at: Instant,
+    pub(super) hosts: Vec<Option<std::net::IpAddr>>,
     /// When the present pass over the clients began, and the one before it.
     pub(super) pass_began_at: Instant,
     previous_pass_began_at: Instant,
@@ -115,6 +116,7 @@ impl Poller {
             client_interval: Duration::ZERO,
             clients_due_at: clock.now(),
             writes_due_at: clock.now(),
+            hosts: Vec::new(),
             pass_began_at: clock.now(),
             previous_pass_began_at: clock.now(),
             is_pass_sliced: false,
@@ -157,6 +159,8 @@ impl Poller {
             Token(key),
             Interest::READABLE | Interest::WRITABLE,
         )?;
+        self.hosts.resize(self.hosts.len().max(key + 1), None);
+        self.hosts[key] = connection.link.outlet.stream.peer_addr().ok().map(|it| it.ip());
         connection.queued = false;
         self.queue(key, connection);
         if connection.rest.is_some() {
@@ -270,6 +274,10 @@ impl Poller {
         if self.has_client_interval() && self.clock.now() >= self.clients_due_at {
             self.begin_client_pass(network, broker);
         }
+        if runnel_proto::trial::knob("byhost") == Some(2.0) {
+            self.slice_ends_at = None;
+            self.write_to_clients(network, broker, || false);
+        }
         self.slice_ends_at = self.is_pass_sliced.then(|| Instant::now() + runnel_proto::trial::millis("pass").unwrap_or(PASS_SLICE));
     }
 
@@ -347,7 +355,7 @@ impl Poller {
         let mut total = 0;
         self.with(key, network, |poller, connection| {
             connection.queued = false;
-            if poller.is_write_due && !connection.staged.is_empty() {
+            if poller.is_write_due && !connection.staged.is_empty() && runnel_proto::trial::knob("byhost").is_none() {
                 // The write carries TCP's acknowledgment, and the read finds the socket in the processor's cache. If the
                 // write fails, the client's last calls must still be read.
                 connection.written_in_pass = Some(poller.pass_began_at);
