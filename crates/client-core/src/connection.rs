@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use bytes::BytesMut;
 use runnel_proto::packing::Client;
+use runnel_proto::spacing::Spacing;
 use runnel_proto::wire::{Call, Empty, Request, request};
 use runnel_proto::{NodeId, ShardId, frame};
 
@@ -42,10 +43,14 @@ impl Sweeps {
         Sweeps { start, since_epoch }
     }
 
+    pub fn time_of_day(&self, at: Instant) -> Duration {
+        self.since_epoch + (at - self.start)
+    }
+
     /// The one that follows a sweep at `now`. It is at least half a [`SWEEP`] away, however late that was.
     pub fn after(&self, now: Instant) -> Instant {
         let earliest = now + SWEEP / 2;
-        let past = (self.since_epoch + (earliest - self.start)).as_nanos() % SWEEP.as_nanos();
+        let past = self.time_of_day(earliest).as_nanos() % SWEEP.as_nanos();
         earliest + SWEEP - Duration::from_nanos(past as u64)
     }
 }
@@ -112,6 +117,8 @@ pub(crate) struct Connection {
     /// The start of a frame whose end has not arrived.
     pub received: BytesMut,
     pub packing: Client,
+    /// It counts by the time of day.
+    pub spacing: Spacing,
     /// What belongs to no session. It goes first.
     requests: VecDeque<request::Kind>,
     /// The shards that may have something to send. They take turns.
@@ -139,6 +146,7 @@ impl Connection {
             unheard: Vec::new(),
             received: BytesMut::new(),
             packing: Client::default(),
+            spacing: Spacing::default(),
             requests: VecDeque::new(),
             shards: VecDeque::new(),
             due: None,
@@ -171,14 +179,14 @@ impl Connection {
 
     pub fn hasten(&mut self, haste: Haste, agenda: &mut Agenda) {
         match (self.due, haste) {
-            (Some(Haste::Now), _) | (Some(Haste::By(_)), Haste::By(_)) => return,
-            (None, Haste::By(at)) => agenda.set(at, Timer::Linger(self.id)),
-            (earlier, Haste::Now) => {
-                if let Some(Haste::By(at)) = earlier {
-                    agenda.cancel(at, Timer::Linger(self.id));
-                }
-                agenda.emit(Output::Transmit(self.id));
-            }
+            (Some(Haste::Now), _) => return,
+            (Some(Haste::By(set)), Haste::By(at)) if set <= at => return,
+            (Some(Haste::By(set)), _) => agenda.cancel(set, Timer::Linger(self.id)),
+            (None, _) => {}
+        }
+        match haste {
+            Haste::Now => agenda.emit(Output::Transmit(self.id)),
+            Haste::By(at) => agenda.set(at, Timer::Linger(self.id)),
         }
         self.due = Some(haste);
     }

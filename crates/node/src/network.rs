@@ -15,6 +15,7 @@ mod output;
 mod packing;
 mod poller;
 mod relaying;
+mod spacing;
 mod traffic;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -87,6 +88,8 @@ pub struct Network {
     always_packs: bool,
     packing_rest: packing::Rest,
     packing_reviewed_at: Instant,
+    /// A busy client and the node each write to the other only once in this time.
+    write_slot: Duration,
     intake: Arc<Intake>,
     /// What the broker was last told.
     was_short_of_buffers: bool,
@@ -158,6 +161,7 @@ impl Network {
             always_packs: config.always_packs,
             packing_rest: Default::default(),
             packing_reviewed_at: clock.now(),
+            write_slot: Duration::ZERO,
             intake: Intake::new(&config.limits),
             was_short_of_buffers: false,
             own_ip,
@@ -436,6 +440,7 @@ impl Network {
         self.hurry(broker);
         self.review_traffic(broker);
         self.review_packing(broker);
+        self.review_spacing(broker);
         self.tell_held_back(broker);
         self.close_stalled(broker);
         self.recount_buffered(broker);

@@ -82,6 +82,11 @@ impl StepClock {
         time::Instant::ZERO + (moment - self.started) + (time_slept() - self.slept_before)
     }
 
+    /// The same for all threads.
+    pub fn since_start(&self, at: Instant) -> Duration {
+        at.saturating_duration_since(self.started)
+    }
+
     /// The next moment at which an `interval` ends. All threads get the same moments.
     pub fn next_multiple_of(&self, interval: Duration) -> Instant {
         let begun = (self.told_at - self.started).as_nanos() % interval.as_nanos();

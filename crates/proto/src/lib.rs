@@ -19,6 +19,7 @@ pub mod limits;
 pub mod name;
 pub mod packing;
 mod position;
+pub mod spacing;
 pub mod timing;
 mod topics;
 pub mod trial;

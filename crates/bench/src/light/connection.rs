@@ -8,9 +8,12 @@ use mio::net::TcpStream;
 use mio::{Interest, Registry, Token};
 use runnel_proto::frame::{self, Caller};
 use runnel_proto::packing;
+use runnel_proto::spacing::Spacing;
 use runnel_proto::wire::{Request, request};
 use runnel_tls::Tls;
 use rustls::ClientConnection;
+
+use crate::time::Moment;
 
 pub struct Connection {
     socket: TcpStream,
@@ -21,7 +24,8 @@ pub struct Connection {
     /// Plain bytes that have yet to be taken as frames.
     received: BytesMut,
     packing: packing::Client,
-    written_at: std::time::Instant,
+    pub spacing: Spacing,
+    offset: u64,
 }
 
 impl Connection {
@@ -47,7 +51,8 @@ impl Connection {
             unsent: vec![],
             received: BytesMut::new(),
             packing: packing::Client::default(),
-            written_at: std::time::Instant::now(),
+            spacing: Spacing::default(),
+            offset: rand::random_range(0..120_000),
         };
         connection.enqueue(Caller::Client.preamble().to_vec())?;
         Ok(connection)
@@ -61,15 +66,17 @@ impl Connection {
         }
     }
 
-    /// Writes as much as the socket takes.
-    pub fn flush(&mut self) -> io::Result<()> {
-        if let Some(gap) = runnel_proto::trial::millis("gap") && self.written_at.elapsed() < gap {
+    /// Writes as much as the socket takes, unless the node has asked for a wait.
+    pub fn flush(&mut self, now: Moment) -> io::Result<()> {
+        let now = now.since(Moment(0));
+        let now = now + std::time::Duration::from_micros(runnel_proto::trial::knob("unaligned").map_or(0, |_| self.offset));
+        if !self.spacing.wait(now).is_zero() && runnel_proto::trial::knob("clientfree").is_none() {
             return Ok(());
         }
-        let frames = self.packing.pack(self.requests.take());
-        if !frames.is_empty() {
-            self.written_at = std::time::Instant::now();
+        if !self.requests.is_empty() {
+            self.spacing.note_write(now);
         }
+        let frames = self.packing.pack(self.requests.take());
         self.enqueue(frames)?;
         if !self.unsent.is_empty() {
             match self.socket.write(&self.unsent) {

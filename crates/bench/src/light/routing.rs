@@ -220,7 +220,7 @@ impl Routing {
 
     pub fn flush(&mut self, now: Moment) {
         for index in 0..self.links.len() {
-            if self.links[index].connection.as_mut().is_some_and(|connection| connection.flush().is_err()) {
+            if self.links[index].connection.as_mut().is_some_and(|connection| connection.flush(now).is_err()) {
                 self.disconnect(self.links[index].id, now);
             }
         }
@@ -271,6 +271,11 @@ impl Routing {
                 }
                 for route in welcome.routes {
                     self.learn_route(route, false, now);
+                }
+            }
+            event::Kind::Spacing(micros) => {
+                if let Some(connection) = &mut self.link(link).connection {
+                    connection.spacing.set_slot(Duration::from_micros(micros.into()));
                 }
             }
             event::Kind::Cluster(cluster) => self.learn_cluster(cluster),

@@ -196,6 +196,8 @@ impl Machine {
             _ if can_linger => Departure::Enlisted(Haste::By(now + LINGER)),
             _ => Departure::Enlisted(Haste::Now),
         };
+        let can_be_spaced = matches!(call.wire.kind, Some(Kind::Send(_) | Kind::Append(_)))
+            && call.caller.is_some_and(|caller| caller.deadline > now + DISTANT_DEADLINE);
         call.wire.shard = shard.0;
         call.wire.salt = self.salt.stir(now) as u32;
         call.update_times(now);
@@ -213,6 +215,7 @@ impl Machine {
             call.set_timer(&mut self.agenda);
         }
         match departure {
+            Departure::Enlisted(haste) if can_be_spaced => self.enlist_spaced(now, shard, haste),
             Departure::Enlisted(haste) => self.enlist(shard, haste),
             Departure::Gathered(until) => self.agenda.set(until, Timer::Gathered(shard)),
         }

@@ -251,6 +251,7 @@ impl Machine {
                 Timer::Room => self.poll_room(now),
                 Timer::Linger(id) => {
                     if let Some(connection) = self.connections.get_mut(id) {
+                        connection.spacing.note_write(self.sweeps.time_of_day(now));
                         connection.hasten(Haste::Now, &mut self.agenda);
                     }
                 }

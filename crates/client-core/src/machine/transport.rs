@@ -4,6 +4,7 @@
 //! take care over races between its sockets and [`Output::Disconnect`](super::Output::Disconnect).
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
 use runnel_proto::frame::{PlainDelivery, PlainEvent};
@@ -188,6 +189,22 @@ impl Machine {
         }
     }
 
+    /// Like [`enlist`](Self::enlist), for a message that can wait for the connection's next slot.
+    pub(super) fn enlist_spaced(&mut self, now: Instant, shard: ShardId, haste: Haste) {
+        let State::Open(id) = self.session(shard).state() else { return };
+        let Some(connection) = self.connections.get_mut(id) else { return };
+        let time_of_day = self.sweeps.time_of_day(now);
+        let haste = match (connection.spacing.wait(time_of_day), haste) {
+            (Duration::ZERO, Haste::Now) => {
+                connection.spacing.note_write(time_of_day);
+                Haste::Now
+            }
+            (wait, Haste::Now) => Haste::By(now + wait),
+            (wait, Haste::By(at)) => Haste::By(at.max(now + wait)),
+        };
+        connection.enlist(shard, haste, &mut self.agenda);
+    }
+
     pub(super) fn sweep(&mut self, now: Instant) {
         self.salt.stir(now);
         self.pipelines.sweep();
@@ -325,6 +342,11 @@ impl Machine {
             event::Kind::Route(route) => self.handle_route(now, route),
             event::Kind::Renewed(renewed) => self.bearer.renewed(now, renewed),
             event::Kind::SlowDown(_) => self.handle_slow_down(now, id),
+            event::Kind::Spacing(micros) => {
+                if let Some(connection) = self.connections.get_mut(id) {
+                    connection.spacing.set_slot(Duration::from_micros(micros.into()));
+                }
+            }
             event::Kind::Unheard(wire::Unheard { nodes }) => {
                 if let Some(connection) = self.connections.get_mut(id) {
                     connection.unheard = nodes;

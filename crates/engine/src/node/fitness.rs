@@ -91,6 +91,18 @@ impl Node {
         self.fitness.input.mean()
     }
 
+    pub fn sends_per_second(&self) -> f64 {
+        self.fitness.input.sends_per_second
+    }
+
+    /// How long a round trip waits in queues, for the middle one of the nodes with which this one shares shards.
+    pub fn queueing_delay(&self) -> Duration {
+        let close = self.view.peers.all.values().filter(|peer| peer.close);
+        let mut delays = Vec::from_iter(close.filter_map(|peer| peer.round_trips.queueing(self.now)));
+        delays.sort_unstable();
+        delays.get(delays.len().saturating_sub(1) / 2).copied().unwrap_or_default()
+    }
+
     /// Whether this node's input has lately waited much longer than its peers', and not because of its load.
     pub(super) fn is_short_of_cpu(&self) -> bool {
         self.is_starved() || self.fitness.overburden.is_confirmed(self.now)

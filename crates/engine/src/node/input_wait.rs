@@ -53,7 +53,7 @@ pub struct InputWait {
     sends: u64,
     wait_seconds: f64,
     run_share: f64,
-    sends_per_second: f64,
+    pub sends_per_second: f64,
     slow_since: Option<Instant>,
     strained_since: Option<Instant>,
 }

@@ -12,6 +12,7 @@ use parking_lot::{Mutex, MutexGuard};
 use runnel_cluster::packing::Items;
 use runnel_cluster::peer::Lane;
 use runnel_model::ids::ConnectionId;
+use runnel_proto::spacing::Spacing;
 use runnel_proto::packing::Unpacker;
 use runnel_proto::{Error, NodeId};
 use slab::Slab;
@@ -117,6 +118,8 @@ pub(super) struct Connection {
     pub read_at: Instant,
     /// The beginning of the last pass over the clients in which it was written to.
     pub written_in_pass: Option<Instant>,
+    /// Its slot is the one that the client has been told.
+    pub spacing: Spacing,
     /// When the client was last told that an unfinished frame of its own is still arriving.
     pub progress_told_at: Instant,
     /// Of a frame that has been postponed.
@@ -157,6 +160,7 @@ impl Connection {
             admission: Admission::NotNeeded,
             read_at: now,
             written_in_pass: None,
+            spacing: Spacing::default(),
             progress_told_at: now,
             rest: None,
             queued: false,

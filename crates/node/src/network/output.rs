@@ -115,13 +115,14 @@ impl Poller {
         let mut keys = std::mem::take(&mut self.to_write).into_iter();
         for key in keys.by_ref() {
             self.with(key, network, |poller, connection| {
-                let has_had_turn =
-                    poller.has_client_interval() && connection.written_in_pass == Some(poller.pass_began_at);
-                if (!is_over || has_had_turn) && connection.staged.len() < LARGE_WRITE_BYTES {
-                    poller.to_write.extend((!connection.staged.is_empty()).then_some(key));
+                if connection.staged.is_empty() {
                     return Ok(());
                 }
-                connection.written_in_pass = Some(poller.pass_began_at);
+                let has_turn = is_over && poller.take_write_turn(connection);
+                if !has_turn && connection.staged.len() < LARGE_WRITE_BYTES {
+                    poller.to_write.push(key);
+                    return Ok(());
+                }
                 connection.flush(broker, &network.totals)
             });
             if is_over && (must_stop() || self.is_slice_over()) {

@@ -355,10 +355,9 @@ impl Poller {
         let mut total = 0;
         self.with(key, network, |poller, connection| {
             connection.queued = false;
-            if poller.is_write_due && !connection.staged.is_empty() && runnel_proto::trial::knob("byhost").is_none() {
+            if poller.is_write_due && !connection.staged.is_empty() && runnel_proto::trial::knob("byhost").is_none() && poller.take_write_turn(connection) {
                 // The write carries TCP's acknowledgment, and the read finds the socket in the processor's cache. If the
                 // write fails, the client's last calls must still be read.
-                connection.written_in_pass = Some(poller.pass_began_at);
                 let ending = connection.flush(broker, &network.totals).err();
                 poller.for_control.endings.extend(ending.map(|ending| (key, ending)));
             }
@@ -394,6 +393,7 @@ impl Poller {
                 if count > 0 {
                     connection.read_at = now;
                     tell_progress(connection, now, broker);
+                    poller.tell_spacing(key, connection, network);
                 }
             }
             poller.queue(key, connection);

@@ -11,6 +11,9 @@ const LATENESS_PERIOD: Duration = Duration::from_secs(10);
 const FLOOR_LIFETIME: Duration = Duration::from_secs(3_600);
 /// A round trip counts for between one and two of these periods.
 const ROUND_TRIP_PERIOD: Duration = Duration::from_secs(1);
+/// The mean wait in queues is over about so many round trips. A longer wait than this is a stall, and counts as no more.
+const QUEUEING_SAMPLES: u32 = 16;
+const LONGEST_QUEUEING: Duration = Duration::from_millis(25);
 /// A sync counts for between one and two of these periods.
 const SYNC_PERIOD: Duration = Duration::from_secs(5);
 /// A disk is taken to hang once a single sync has taken this long.
@@ -169,12 +172,20 @@ impl SyncTimes {
 pub struct RoundTrips {
     window: Window,
     measured_at: Instant,
+    queueing: Duration,
 }
 
 impl RoundTrips {
     pub fn record(&mut self, round_trip: Duration, now: Instant) {
         self.window.record(round_trip, now, ROUND_TRIP_PERIOD);
         self.measured_at = now;
+        let excess = round_trip - self.window.extremes().map_or(round_trip, |it| it.shortest);
+        self.queueing = (self.queueing * (QUEUEING_SAMPLES - 1) + excess.min(LONGEST_QUEUEING)) / QUEUEING_SAMPLES;
+    }
+
+    /// By how much a round trip is usually longer than the shortest, if the peer still echoes.
+    pub fn queueing(&self, now: Instant) -> Option<Duration> {
+        self.extremes(now).map(|_| self.queueing)
     }
 
     /// How long a healthy peer can fall silent because its link is slow. TCP waits a round trip whenever its window
