@@ -43,6 +43,7 @@ pub struct Scaling<'scope, 'env> {
     work_per_second: f64,
     /// As of the last review that found the node busy.
     core_times: CoreTimes,
+    steal_times: CoreTimes,
     cores: Cores,
     most_for_cores: usize,
     cores_due_at: Instant,
@@ -65,6 +66,7 @@ impl<'scope, 'env> Scaling<'scope, 'env> {
             active_clients: 0,
             work_per_second: 0.0,
             core_times: CoreTimes::default(),
+            steal_times: CoreTimes::default(),
             cores: Cores::new(),
             most_for_cores: 1,
             cores_due_at: Instant::now(),
@@ -83,7 +85,12 @@ impl<'scope, 'env> Scaling<'scope, 'env> {
         if now < self.reviewed_at + REVIEW_INTERVAL && for_replay.is_none() {
             return;
         }
-        report_delays(paused);
+        let mut for_steal = Duration::ZERO;
+        if let Some(times) = CoreTimes::read(self.cores.avoided) {
+            let stolen = times.stolen_since(std::mem::replace(&mut self.steal_times, times));
+            for_steal = runnel_proto::trial::millis("stealms").unwrap_or_default().mul_f64(stolen);
+        }
+        report_delays(paused, for_steal);
         let mean_step = |thread: &mut WorkerThread| thread.busy / std::mem::take(&mut thread.steps).max(1);
         let step = paused.workers.iter_mut().map(mean_step).sum::<Duration>() / paused.workers.len() as u32;
         let late: Duration = paused.workers.iter_mut().map(|thread| std::mem::take(&mut thread.late)).sum();
@@ -219,12 +226,13 @@ impl<'scope, 'env> Scaling<'scope, 'env> {
     }
 }
 
-fn report_delays(paused: &mut Paused) {
+fn report_delays(paused: &mut Paused, for_steal: Duration) {
     let mut delays = WorkerDelays::default();
     for thread in paused.workers.iter_mut() {
         delays.client_wait = delays.client_wait.max(thread.poller.take_mean_client_wait());
         delays.run_share = delays.run_share.max(thread.shares.ran);
     }
+    delays.client_wait += for_steal;
     paused.shared.broker.set_worker_delays(delays);
 }
 
