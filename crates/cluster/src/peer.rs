@@ -583,7 +583,7 @@ impl Health {
 
     /// Whether its input waits at most a third as long.
     pub fn waits_far_less_than(&self, wait: Duration) -> bool {
-        self.input_wait().mul_f64(runnel_proto::trial::knob("factor").unwrap_or(3.0)) <= wait
+        3 * self.input_wait() <= wait
     }
 }
 

@@ -55,6 +55,7 @@ pub struct Config {
     /// The most workers that it may have. It never has more than its load needs, and its cores can carry.
     pub most_workers: Option<NonZeroUsize>,
     /// For tests: ten times a second it draws a number of workers, and a worker for each shard and connection.
+    /// It also draws how far writes are spaced.
     pub shuffles_workers: bool,
     /// Where it shows how it is.
     pub vitals: Arc<crate::Vitals>,

@@ -383,7 +383,7 @@ impl Engine<'_, '_> {
         syncs.alert_after(self.syncs_seen, &self.sleeper.mailbox);
         let poller = &paused.workers.at(0).poller;
         let idle = broker.next_turn_at().since(poller.clock.at(now)).min(poller.idle_for(true));
-        Alarm { at: now + idle, is_exact: false, spacing: Duration::ZERO }
+        Alarm { at: now + idle, ..Alarm::now() }
     }
 
     /// Takes the next step of a stop, and says whether the node may go.

@@ -35,7 +35,6 @@ mod scheduling;
 mod stages;
 mod threads;
 mod time_slice;
-mod trial;
 mod token_checker;
 mod untaken;
 mod uptime;

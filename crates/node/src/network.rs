@@ -90,6 +90,8 @@ pub struct Network {
     packing_reviewed_at: Instant,
     /// A busy client and the node each write to the other only once in this time.
     write_slot: Duration,
+    /// For tests, it is drawn anew at each review.
+    shuffles_slots: bool,
     intake: Arc<Intake>,
     /// What the broker was last told.
     was_short_of_buffers: bool,
@@ -162,6 +164,7 @@ impl Network {
             packing_rest: Default::default(),
             packing_reviewed_at: clock.now(),
             write_slot: Duration::ZERO,
+            shuffles_slots: config.shuffles_workers,
             intake: Intake::new(&config.limits),
             was_short_of_buffers: false,
             own_ip,

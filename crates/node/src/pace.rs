@@ -50,14 +50,6 @@ impl Pace {
     }
 
     pub fn turn_begins(&mut self, now: Instant, is_alone: bool) {
-        let cycle = now.saturating_duration_since(self.iteration_began);
-        if std::thread::current().name() == Some("worker") {
-            runnel_proto::time!("cycle1", cycle, cycle.as_micros());
-            crate::trial::schedule("slice1", "nice1", "policy1");
-        } else {
-            runnel_proto::time!("cycle0", cycle, cycle.as_micros());
-            crate::trial::schedule("slice0", "nice0", "policy0");
-        }
         self.iteration_began = now;
         let period = now - self.adjusted_at;
         if period >= ADJUSTMENT_PERIOD
@@ -79,14 +71,11 @@ impl Pace {
     }
 
     /// Sleeps for what is left of the interval, or of `spacing` until `due`. Sockets that fill meanwhile wake nobody.
-    pub fn gather(&self, spacing: Duration, due: Instant) {
-        let interval = runnel_proto::trial::millis("pace").unwrap_or(self.interval);
-        let spacing = runnel_proto::trial::millis("spacing").unwrap_or(spacing);
-        runnel_proto::time!("pace", interval, 1);
+    pub fn gather(&self, spacing: Duration, due: Instant, has_interval: bool) {
+        let interval = if has_interval { self.interval } else { Duration::ZERO };
         let until = (self.iteration_began + interval).max(due.min(self.iteration_began + spacing));
         if let Some(rest) = until.checked_duration_since(Instant::now()) {
             std::thread::sleep(rest);
-            runnel_proto::time!("overslept", until.elapsed(), 1);
         }
     }
 }

@@ -26,7 +26,6 @@ impl Scheduling {
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub struct CoreTimes {
     idle: u64,
-    stolen: u64,
     all: u64,
 }
 
@@ -56,15 +55,10 @@ impl CoreTimes {
                 columns.split(' ').flat_map(str::parse::<u64>).take(Self::COLUMNS).enumerate()
             {
                 times.all += ticks;
-                times.stolen += if column == 7 { ticks } else { 0 };
                 times.idle += if Self::IDLE_COLUMNS.contains(&column) { ticks } else { 0 };
             }
         }
         times
-    }
-
-    pub fn stolen_since(self, earlier: CoreTimes) -> f64 {
-        self.stolen.saturating_sub(earlier.stolen) as f64 / self.all.saturating_sub(earlier.all).max(1) as f64
     }
 
     /// The share of their time since `earlier` for which they were idle, unless none has been counted.

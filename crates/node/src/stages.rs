@@ -26,15 +26,6 @@ pub struct Stages([Timing; NAMES.len()]);
 
 impl Stages {
     pub fn record(&mut self, stage: Stage, took: Duration, bytes: usize) {
-        match stage {
-            Stage::Socket => runnel_proto::time!("socket", took, bytes),
-            Stage::Mailbox => runnel_proto::time!("mailbox", took, bytes),
-            Stage::Step => runnel_proto::time!("step", took, bytes / 1000),
-            Stage::LogQueue => runnel_proto::time!("log_queue", took, bytes),
-            Stage::LogSync => runnel_proto::time!("log_sync", took, bytes),
-            Stage::Output => runnel_proto::time!("output", took, bytes),
-            Stage::Pause => runnel_proto::time!("pause", took, bytes / 1000),
-        }
         self.0[stage as usize].record(took, bytes.div_ceil(1_024) as u64);
     }
 

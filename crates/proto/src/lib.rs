@@ -22,7 +22,6 @@ mod position;
 pub mod spacing;
 pub mod timing;
 mod topics;
-pub mod trial;
 pub mod varint;
 pub mod versions;
 mod visibility;

@@ -25,7 +25,6 @@ pub struct Connection {
     received: BytesMut,
     packing: packing::Client,
     pub spacing: Spacing,
-    offset: u64,
 }
 
 impl Connection {
@@ -52,7 +51,6 @@ impl Connection {
             received: BytesMut::new(),
             packing: packing::Client::default(),
             spacing: Spacing::default(),
-            offset: rand::random_range(0..120_000),
         };
         connection.enqueue(Caller::Client.preamble().to_vec())?;
         Ok(connection)
@@ -69,8 +67,7 @@ impl Connection {
     /// Writes as much as the socket takes, unless the node has asked for a wait.
     pub fn flush(&mut self, now: Moment) -> io::Result<()> {
         let now = now.since(Moment(0));
-        let now = now + std::time::Duration::from_micros(runnel_proto::trial::knob("unaligned").map_or(0, |_| self.offset));
-        if !self.spacing.wait(now).is_zero() && runnel_proto::trial::knob("clientfree").is_none() {
+        if !self.spacing.wait(now).is_zero() {
             return Ok(());
         }
         if !self.requests.is_empty() {

@@ -202,7 +202,7 @@ impl<'a> Driver<'a> {
     /// much as ten messages.
     fn turn(&mut self) -> Result<()> {
         let clock = self.stage.clock;
-        thread::sleep((self.turn_began + runnel_proto::trial::millis("tick").unwrap_or(self.stage.scenario.light.tick)).since(clock.now()));
+        thread::sleep((self.turn_began + self.stage.scenario.light.tick).since(clock.now()));
         let previous = std::mem::replace(&mut self.turn_began, clock.now());
         if let Some(second) = self.worker.tally.second(previous) {
             let length = self.turn_began.since(previous);

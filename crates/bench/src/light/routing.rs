@@ -220,7 +220,8 @@ impl Routing {
 
     pub fn flush(&mut self, now: Moment) {
         for index in 0..self.links.len() {
-            if self.links[index].connection.as_mut().is_some_and(|connection| connection.flush(now).is_err()) {
+            if self.links[index].connection.as_mut().is_some_and(|connection| connection.flush(now).is_err())
+            {
                 self.disconnect(self.links[index].id, now);
             }
         }

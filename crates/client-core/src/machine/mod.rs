@@ -215,7 +215,7 @@ impl Machine {
     }
 
     /// Says how long after the Unix epoch `now` is. The client then pings at the same times of day as all others,
-    /// so that an idle node wakes once for many. Nothing else depends on it.
+    /// so that an idle node wakes once for many, and its spaced sends leave with theirs. Nothing else depends on it.
     pub fn set_time_of_day(&mut self, now: Instant, since_epoch: Duration) {
         self.sweeps = Sweeps::new(now, since_epoch);
     }

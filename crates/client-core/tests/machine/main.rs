@@ -14,6 +14,7 @@ mod pools;
 mod relays;
 mod routing;
 mod sends;
+mod spacing;
 mod splits;
 mod stage;
 mod tails;

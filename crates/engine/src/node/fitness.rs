@@ -91,6 +91,7 @@ impl Node {
         self.fitness.input.mean()
     }
 
+    /// How many sends it has lately taken as a leader.
     pub fn sends_per_second(&self) -> f64 {
         self.fitness.input.sends_per_second
     }

@@ -99,7 +99,7 @@ impl InputWait {
     /// Whether the node has had more load than its share of CPU can carry, for long enough to give some of it to `peers`.
     pub fn is_overburdened(&mut self, peers: &[Health], now: Instant) -> bool {
         let is_strained = self.is_busy()
-            && self.mean() >= runnel_proto::trial::millis("strain").unwrap_or(STRAINING_WAIT)
+            && self.mean() >= STRAINING_WAIT
             && self.run_share < PARTLY_RUNS
             && self.stands_out_from(peers);
         self.strained_since = is_strained.then(|| self.strained_since.unwrap_or(now));

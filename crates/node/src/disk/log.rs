@@ -45,7 +45,6 @@ impl LogThread {
         let log = Arc::clone(&queue);
         spawn(scope, "log", move || {
             while let Some((batch, opened_at)) = log.next_batch() {
-                crate::trial::schedule("slicel", "nicel", "policyl");
                 let (began_at, bytes) = (Instant::now(), batch.bytes());
                 let (end, mark) = match writer.write(batch) {
                     Ok(Done::Synced(end, mark)) => (end, mark),
@@ -58,7 +57,7 @@ impl LogThread {
                 synced(Ok(Synced { end, mark, bytes, opened_at, began_at, ended_at }));
                 background.count_sync(ended_at - began_at);
                 bells.ring();
-                std::thread::sleep(runnel_proto::trial::millis("sync").unwrap_or(writer.shortest_interval()).saturating_sub(ended_at - began_at));
+                std::thread::sleep(writer.shortest_interval().saturating_sub(ended_at - began_at));
             }
         })?;
         Ok(LogThread { queue })

@@ -4,6 +4,7 @@
 //! has one worker that reads it. To move a connection is to name another worker, and to register its socket there.
 
 use std::io;
+use std::net::IpAddr;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Instant;
 
@@ -12,8 +13,8 @@ use parking_lot::{Mutex, MutexGuard};
 use runnel_cluster::packing::Items;
 use runnel_cluster::peer::Lane;
 use runnel_model::ids::ConnectionId;
-use runnel_proto::spacing::Spacing;
 use runnel_proto::packing::Unpacker;
+use runnel_proto::spacing::Spacing;
 use runnel_proto::{Error, NodeId};
 use slab::Slab;
 
@@ -120,6 +121,7 @@ pub(super) struct Connection {
     pub written_in_pass: Option<Instant>,
     /// Its slot is the one that the client has been told.
     pub spacing: Spacing,
+    pub host: Option<IpAddr>,
     /// When the client was last told that an unfinished frame of its own is still arriving.
     pub progress_told_at: Instant,
     /// Of a frame that has been postponed.
@@ -136,6 +138,7 @@ pub(super) struct Connection {
 impl Connection {
     pub fn new(link: Link, party: Party, dialled: Option<NodeId>, now: Instant) -> Connection {
         Connection {
+            host: link.outlet.stream.peer_addr().ok().map(|address| address.ip()),
             // Bytes may have come with the end of a handshake.
             readable: !link.received.is_empty(),
             link,

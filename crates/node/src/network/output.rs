@@ -108,19 +108,12 @@ impl Poller {
         if !std::mem::take(&mut self.has_large_write) && !is_over {
             return;
         }
-        if is_over && runnel_proto::trial::knob("byhost").is_some() {
-            let hosts = &self.hosts;
-            self.to_write.sort_unstable_by_key(|&key| (hosts.get(key).copied().flatten(), key));
-        }
         let mut keys = std::mem::take(&mut self.to_write).into_iter();
         for key in keys.by_ref() {
             self.with(key, network, |poller, connection| {
-                if connection.staged.is_empty() {
-                    return Ok(());
-                }
-                let has_turn = is_over && poller.take_write_turn(connection);
+                let has_turn = is_over && poller.take_write_turn(connection, network);
                 if !has_turn && connection.staged.len() < LARGE_WRITE_BYTES {
-                    poller.to_write.push(key);
+                    poller.to_write.extend((!connection.staged.is_empty()).then_some(key));
                     return Ok(());
                 }
                 connection.flush(broker, &network.totals)
@@ -135,6 +128,8 @@ impl Poller {
             // A client that was written to when it was read, and has had more output since, is listed twice.
             self.to_write.sort_unstable();
             self.to_write.dedup();
+        }
+        if is_over && !self.is_write_due && self.begins_slot(network) {
             let halfway = self.pass_began_at + self.pass_began_at.elapsed() / 2;
             for (made_at, bytes) in self.unwritten.extract_if(.., |(made_at, _)| *made_at <= halfway) {
                 self.stages.record(Stage::Output, halfway - made_at, bytes);

@@ -60,11 +60,9 @@ pub struct Poller {
     client_events: Option<Events>,
     pub(super) client_interval: Duration,
     clients_due_at: Instant,
-    writes_due_at: Instant,
-    pub(super) hosts: Vec<Option<std::net::IpAddr>>,
     /// When the present pass over the clients began, and the one before it.
     pub(super) pass_began_at: Instant,
-    previous_pass_began_at: Instant,
+    pub(super) previous_pass_began_at: Instant,
     is_pass_sliced: bool,
     /// When this step's slice of the pass ends.
     slice_ends_at: Option<Instant>,
@@ -115,8 +113,6 @@ impl Poller {
             client_events: None,
             client_interval: Duration::ZERO,
             clients_due_at: clock.now(),
-            writes_due_at: clock.now(),
-            hosts: Vec::new(),
             pass_began_at: clock.now(),
             previous_pass_began_at: clock.now(),
             is_pass_sliced: false,
@@ -159,8 +155,6 @@ impl Poller {
             Token(key),
             Interest::READABLE | Interest::WRITABLE,
         )?;
-        self.hosts.resize(self.hosts.len().max(key + 1), None);
-        self.hosts[key] = connection.link.outlet.stream.peer_addr().ok().map(|it| it.ip());
         connection.queued = false;
         self.queue(key, connection);
         if connection.rest.is_some() {
@@ -274,11 +268,7 @@ impl Poller {
         if self.has_client_interval() && self.clock.now() >= self.clients_due_at {
             self.begin_client_pass(network, broker);
         }
-        if runnel_proto::trial::knob("byhost") == Some(2.0) {
-            self.slice_ends_at = None;
-            self.write_to_clients(network, broker, || false);
-        }
-        self.slice_ends_at = self.is_pass_sliced.then(|| Instant::now() + runnel_proto::trial::millis("pass").unwrap_or(PASS_SLICE));
+        self.slice_ends_at = self.is_pass_sliced.then(|| Instant::now() + PASS_SLICE);
     }
 
     pub fn has_further_slice(&self) -> bool {
@@ -294,10 +284,9 @@ impl Poller {
         self.is_pass_sliced = !self.is_write_due && self.clients_to_read.is_empty();
         self.clients_due_at = self.clock.next_multiple_of(self.client_interval);
         self.previous_pass_began_at = std::mem::replace(&mut self.pass_began_at, now);
-        let every = runnel_proto::trial::millis("write").unwrap_or_default();
-        if now >= self.writes_due_at {
-            self.is_write_due = true;
-            self.writes_due_at = now + every.saturating_sub(self.client_interval / 2);
+        self.is_write_due = true;
+        if network.spaces_writes() {
+            self.sort_writes_by_host(network);
         }
         // There is room for an event of every connection, so one call finds them all.
         let wanted = network.connections.len().next_power_of_two();
@@ -355,21 +344,12 @@ impl Poller {
         let mut total = 0;
         self.with(key, network, |poller, connection| {
             connection.queued = false;
-            if poller.is_write_due && !connection.staged.is_empty() && runnel_proto::trial::knob("byhost").is_none() && poller.take_write_turn(connection) {
+            if poller.is_write_due && !connection.staged.is_empty() && !network.spaces_writes() {
                 // The write carries TCP's acknowledgment, and the read finds the socket in the processor's cache. If the
                 // write fails, the client's last calls must still be read.
+                connection.written_in_pass = Some(poller.pass_began_at);
                 let ending = connection.flush(broker, &network.totals).err();
                 poller.for_control.endings.extend(ending.map(|ending| (key, ending)));
-            }
-            if matches!(connection.party, Party::Node(_)) {
-                if let Some(wait) = crate::trial::socket_wait(connection.link.outlet.as_raw_fd()) {
-                    runnel_proto::time!("link_socket", wait, wait.as_micros().max(1));
-                    runnel_proto::time!("link_socket_each", wait, 1);
-                }
-            } else if key % 16 == 0
-                && let Some(wait) = crate::trial::socket_wait(connection.link.outlet.as_raw_fd())
-            {
-                runnel_proto::time!("client_socket", wait, 1);
             }
             while connection.readable && total < budget && !connection.is_held_back() {
                 if matches!(connection.party, Party::Node(_)) && connection.link.received.is_empty() {

@@ -9,12 +9,14 @@ use std::time::Duration;
 
 use runnel_engine::Node;
 use runnel_proto::frame;
-use runnel_proto::spacing::LONGEST;
+use runnel_proto::spacing::{LONGEST, Spacing};
 use runnel_proto::wire::{Event, event};
 
-use super::connection::Connection;
+use super::connection::{Connection, Party};
 use super::{Network, Poller};
 
+/// The slot, as a multiple of the wait in the queue.
+const FOR_QUEUEING: f64 = 4.0 / 3.0;
 /// A shorter slot would save little beside the workers' own interval.
 const SHORTEST: Duration = Duration::from_millis(4);
 /// Slots are multiples of this, and change only by so much, since each change is told to all busy clients.
@@ -25,7 +27,7 @@ const FOR_EACH_CLIENT: Duration = Duration::from_micros(50);
 const FEWEST_SENDS: f64 = 10_000.0;
 
 fn next_slot(slot: Duration, queueing: Duration, clients: u32, sends_per_second: f64) -> Duration {
-    let aim = queueing.min(FOR_EACH_CLIENT * clients).min(LONGEST);
+    let aim = queueing.mul_f64(FOR_QUEUEING).min(FOR_EACH_CLIENT * clients).min(LONGEST);
     match aim {
         _ if sends_per_second < FEWEST_SENDS => Duration::ZERO,
         _ if aim.abs_diff(slot) < STEP => slot,
@@ -36,20 +38,23 @@ fn next_slot(slot: Duration, queueing: Duration, clients: u32, sends_per_second:
 
 impl Network {
     pub(super) fn review_spacing(&mut self, broker: &Node) {
-        let queueing = broker.queueing_delay();
-        runnel_proto::time!("queueing", queueing, 1);
-        let queueing = queueing.mul_f64(runnel_proto::trial::knob("gain").unwrap_or(1.0));
-        let clients = broker.view().health.clients;
-        self.write_slot = next_slot(self.write_slot, queueing, clients, broker.sends_per_second());
-        self.write_slot = runnel_proto::trial::millis("slot").unwrap_or(self.write_slot);
-        runnel_proto::time!("slot", self.write_slot, 1);
+        let (queueing, clients) = (broker.queueing_delay(), broker.view().health.clients);
+        self.write_slot = match self.shuffles_slots {
+            true => [Duration::ZERO, SHORTEST, LONGEST][rand::random_range(0..3)],
+            false => next_slot(self.write_slot, queueing, clients, broker.sends_per_second()),
+        };
+    }
+
+    /// Whether packets queue, so that writes are spaced.
+    pub fn spaces_writes(&self) -> bool {
+        !self.write_slot.is_zero()
     }
 }
 
 impl Poller {
     /// Call it when a client has sent something. A quiet one is not woken for the news.
     pub(super) fn tell_spacing(&mut self, key: usize, connection: &mut Connection, network: &Network) {
-        if connection.is_welcomed && connection.spacing.slot() != network.write_slot {
+        if matches!(connection.party, Party::Client(_)) && connection.spacing.slot() != network.write_slot {
             connection.spacing.set_slot(network.write_slot);
             let mut frames = frame::Writer::default();
             frames.push(&Event { kind: Some(event::Kind::Spacing(network.write_slot.as_micros() as u32)) });
@@ -58,12 +63,27 @@ impl Poller {
         }
     }
 
+    /// Has the clients on one machine written to one after another, so that their packets can travel together.
+    pub(super) fn sort_writes_by_host(&mut self, network: &Network) {
+        self.to_write.sort_by_cached_key(|&key| network.connections.lock(key).and_then(|it| it.host));
+    }
+
+    /// Whether busy clients may be written to in this pass.
+    pub(super) fn begins_slot(&self, network: &Network) -> bool {
+        let mut spacing = Spacing::default();
+        spacing.set_slot(network.write_slot);
+        spacing.note_write(self.clock.since_start(self.previous_pass_began_at));
+        spacing.wait(self.clock.since_start(self.pass_began_at)).is_zero()
+    }
+
     /// Whether a client may be written to in this pass. If so, it has had its turn.
-    pub(super) fn take_write_turn(&self, connection: &mut Connection) -> bool {
+    pub(super) fn take_write_turn(&self, connection: &mut Connection, network: &Network) -> bool {
         let pass = self.pass_began_at;
-        let has_had_turn = connection.written_in_pass == Some(pass)
-            || !connection.spacing.wait(self.clock.since_start(pass)).is_zero()
-                && runnel_proto::trial::knob("nodefree").is_none();
+        // A client that sends nothing is not told when the spacing ends, and its deliveries must not wait for that.
+        let mut spacing = connection.spacing;
+        spacing.set_slot(network.write_slot);
+        let has_had_turn =
+            connection.written_in_pass == Some(pass) || !spacing.wait(self.clock.since_start(pass)).is_zero();
         if self.has_client_interval() && has_had_turn {
             return false;
         }
@@ -88,7 +108,7 @@ mod tests {
 
     #[test]
     fn the_slot_follows_the_queue_but_not_its_small_changes() {
-        let slots = course(300, 75_000.0, &[0.5, 3.5, 50.0, 10.5, 7.9, 9.5, 6.5, 4.2, 2.5, 1.5]);
+        let slots = course(300, 75_000.0, &[0.5, 2.9, 50.0, 7.9, 5.9, 7.1, 4.9, 3.2, 1.9, 1.1]);
         assert_eq!(slots, [0, 0, 12, 12, 8, 8, 8, 4, 4, 0]);
     }
 

@@ -6,6 +6,9 @@ const TOLERANCE: f64 = 0.02;
 /// Two workers may differ more, which lets them keep their roles.
 const TOLERANCE_OF_TWO: f64 = 0.1;
 
+/// The most of a core that either role of two workers may need, if they are to keep their roles whatever their loads.
+const FOR_A_ROLE: f64 = 0.75;
+
 /// A shard or a connection.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Item {
@@ -48,6 +51,17 @@ pub fn deal(items: &mut [Item], workers: usize) {
             item.worker = number % workers;
         }
     }
+}
+
+/// Gives two workers their roles back if each can carry its own, and says whether it has. Together they run for `cores`.
+///
+/// This is for workers whose writes to clients come in bursts, behind which a shard's commits would wait (journal 5101).
+pub fn restore_roles(items: &mut [Item], cores: f64) -> bool {
+    let cost =
+        |role| items.iter().filter(|item| item.best_of_two() == role).map(|item| item.cost).sum::<f64>();
+    let do_fit = cores * cost(0).max(cost(1)) <= FOR_A_ROLE * (cost(0) + cost(1));
+    items.iter_mut().filter(|_| do_fit).for_each(|item| item.worker = item.best_of_two());
+    do_fit
 }
 
 /// Moves a few items off the workers that have too much.
@@ -126,6 +140,14 @@ mod tests {
         all[..4].iter_mut().for_each(|shard| shard.cost = 4.5);
         even_out(&mut all, 2);
         assert_eq!((loads(&all, 2), strays(&all)), (vec![18.0; 2], 0));
+    }
+
+    #[test]
+    fn roles_are_restored_only_if_neither_would_nearly_fill_a_core() {
+        let mut all = items(1, [6.0, 1.0, 3.0]);
+        all[2].is_client = true;
+        assert_eq!((restore_roles(&mut all, 1.2), loads(&all, 2)), (false, vec![0.0, 10.0]));
+        assert_eq!((restore_roles(&mut all, 1.0), loads(&all, 2)), (true, vec![7.0, 3.0]));
     }
 
     #[test]

@@ -28,7 +28,7 @@ impl Cores {
     pub fn review(&mut self) -> usize {
         self.come_back();
         let most = policy::most_workers(std::thread::available_parallelism().map_or(1, usize::from));
-        self.avoided = self.interrupted.filter(|&core| runnel_proto::trial::knob("allcores").is_none() && set_allowed(core, false, most));
+        self.avoided = self.interrupted.filter(|&core| set_allowed(core, false, most));
         self.kept = allowed();
         most
     }

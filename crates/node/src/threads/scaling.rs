@@ -43,7 +43,6 @@ pub struct Scaling<'scope, 'env> {
     work_per_second: f64,
     /// As of the last review that found the node busy.
     core_times: CoreTimes,
-    steal_times: CoreTimes,
     cores: Cores,
     most_for_cores: usize,
     cores_due_at: Instant,
@@ -66,7 +65,6 @@ impl<'scope, 'env> Scaling<'scope, 'env> {
             active_clients: 0,
             work_per_second: 0.0,
             core_times: CoreTimes::default(),
-            steal_times: CoreTimes::default(),
             cores: Cores::new(),
             most_for_cores: 1,
             cores_due_at: Instant::now(),
@@ -85,12 +83,7 @@ impl<'scope, 'env> Scaling<'scope, 'env> {
         if now < self.reviewed_at + REVIEW_INTERVAL && for_replay.is_none() {
             return;
         }
-        let mut for_steal = Duration::ZERO;
-        if let Some(times) = CoreTimes::read(self.cores.avoided) {
-            let stolen = times.stolen_since(std::mem::replace(&mut self.steal_times, times));
-            for_steal = runnel_proto::trial::millis("stealms").unwrap_or_default().mul_f64(stolen);
-        }
-        report_delays(paused, for_steal);
+        report_delays(paused);
         let mean_step = |thread: &mut WorkerThread| thread.busy / std::mem::take(&mut thread.steps).max(1);
         let step = paused.workers.iter_mut().map(mean_step).sum::<Duration>() / paused.workers.len() as u32;
         let late: Duration = paused.workers.iter_mut().map(|thread| std::mem::take(&mut thread.late)).sum();
@@ -112,12 +105,9 @@ impl<'scope, 'env> Scaling<'scope, 'env> {
             false if let Some(workers) = for_replay => workers.min(most),
             false => self.policy.review(load, most),
         };
-        let wanted = runnel_proto::trial::knob("workers").map_or(wanted, |it| (it as usize).min(most));
         let workers = self.start_threads(wanted, paused, now);
         if workers > 1 {
             let interval = load.client_interval(self.active_clients, self.work_per_second);
-            let interval = runnel_proto::trial::millis("interval").unwrap_or(interval);
-            runnel_proto::time!("interval", interval, 1);
             for thread in paused.workers.iter_mut() {
                 paused.shared.network.set_client_interval(&mut thread.poller, interval);
             }
@@ -143,14 +133,16 @@ impl<'scope, 'env> Scaling<'scope, 'env> {
     fn balance(&mut self, paused: &mut Paused, workers: usize, now: Instant) {
         let busy = std::mem::take(&mut self.busy_since_balancing);
         let period = now - std::mem::replace(&mut self.balanced_at, now);
+        let prefers_roles = workers == 2 && paused.shared.network.spaces_writes();
+        let cores = paused.workers.iter_mut().map(|thread| thread.shares.ran).sum();
         let (active_clients, work) = rearrange(paused, workers, |items| {
             balance::calibrate(items, &busy);
             if self.config.shuffles_workers {
                 items.iter_mut().for_each(|item| item.worker = rand::random_range(0..workers));
-            } else if workers == 2 && runnel_proto::trial::knob("roles").is_some() {
-                items.iter_mut().for_each(|item| item.worker = usize::from(item.is_client));
             } else if workers == busy.len() {
-                balance::even_out(items, workers);
+                if !(prefers_roles && balance::restore_roles(items, cores)) {
+                    balance::even_out(items, workers);
+                }
             } else {
                 tracing::debug!(workers, "changing the number of workers");
                 balance::deal(items, workers);
@@ -226,13 +218,12 @@ impl<'scope, 'env> Scaling<'scope, 'env> {
     }
 }
 
-fn report_delays(paused: &mut Paused, for_steal: Duration) {
+fn report_delays(paused: &mut Paused) {
     let mut delays = WorkerDelays::default();
     for thread in paused.workers.iter_mut() {
         delays.client_wait = delays.client_wait.max(thread.poller.take_mean_client_wait());
         delays.run_share = delays.run_share.max(thread.shares.ran);
     }
-    delays.client_wait += for_steal;
     paused.shared.broker.set_worker_delays(delays);
 }
 

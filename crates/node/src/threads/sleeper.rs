@@ -19,11 +19,13 @@ pub struct Alarm {
     pub is_exact: bool,
     /// Input that comes within this time of the last step's beginning is gathered for one step. It is zero for a lone worker.
     pub spacing: Duration,
+    /// The clients gather its input, so a [`Pace`] would only add to the wait.
+    pub is_input_gathered: bool,
 }
 
 impl Alarm {
     pub fn now() -> Alarm {
-        Alarm { at: Instant::now(), is_exact: false, spacing: Duration::ZERO }
+        Alarm { at: Instant::now(), is_exact: false, spacing: Duration::ZERO, is_input_gathered: false }
     }
 }
 
@@ -48,7 +50,7 @@ impl Sleeper {
     /// Waits for a socket, an alert or the alarm. Says whether there is to be another step.
     pub fn sleep(&mut self, alarm: Alarm, pace: &mut Pace) -> bool {
         if alarm.at > Instant::now() {
-            pace.gather(alarm.spacing, alarm.at);
+            pace.gather(alarm.spacing, alarm.at, !alarm.is_input_gathered);
         }
         let mut timeout = alarm.at.saturating_duration_since(Instant::now());
         if timeout.is_zero() || !self.mailbox.may_sleep() {

@@ -96,7 +96,12 @@ impl WorkerThread {
             shared.control_requests.ask(Urgency::AtOnce);
             shared.mailboxes[0].alert();
         }
-        Alarm { at: self.alarm_at, is_exact: true, spacing: self.spacing(shared) }
+        Alarm {
+            at: self.alarm_at,
+            is_exact: true,
+            spacing: self.spacing(shared),
+            is_input_gathered: shared.network.spaces_writes(),
+        }
     }
 
     /// The least time between two of its steps, if it is one of several.

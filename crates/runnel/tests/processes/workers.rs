@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use futures_util::future::try_join_all;
 use runnel_bench::cluster::{Options, http_addresses};
 use runnel_client::{Code, NodeId, ShardId};
-use runnel_proto::wire::event;
+use runnel_proto::wire::{Empty, event, request};
 
 use crate::harness::web::Scrape;
 use crate::harness::wire::{self, Socket};
@@ -100,6 +100,26 @@ async fn a_malformed_frame_ends_only_its_own_connection_with_a_reason() {
     })
     .await;
     traffic.finish().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_client_is_told_each_change_in_the_spacing_of_writes_and_nothing_twice() {
+    let cluster = shuffled(1, |_| {});
+    let mut socket = Socket::greet(cluster.address(NodeId(1)), wire::hello());
+    socket.expect(|event| matches!(event, event::Kind::Welcome(_)).then_some(()));
+    let mut told = vec![0];
+    until("the spacing has begun and ended", async || {
+        socket.request(request::Kind::Ping(Empty {}));
+        let before_pong = |event: &event::Kind| match event {
+            event::Kind::Spacing(micros) => Some(Some(*micros)),
+            event::Kind::Pong(_) => Some(None),
+            _ => None,
+        };
+        told.extend(std::iter::from_fn(|| socket.expect(before_pong)));
+        told[1..].contains(&0)
+    })
+    .await;
+    assert!(told.windows(2).all(|pair| pair[0] != pair[1] && pair[1] <= 12_000), "{told:?}");
 }
 
 #[tokio::test(flavor = "multi_thread")]

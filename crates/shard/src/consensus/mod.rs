@@ -82,8 +82,6 @@ pub struct Consensus {
     /// The first entry that a thrifty leader has not yet offered to every follower.
     deferred: Option<u64>,
     deferred_bytes: usize,
-    /// Index, moment and bytes of each entry that is not committed, or not confirmed by this follower.
-    timed: VecDeque<(u64, std::time::Instant, usize)>,
 }
 
 impl Consensus {
@@ -111,7 +109,6 @@ impl Consensus {
             fastest_follower: None,
             deferred: None,
             deferred_bytes: 0,
-            timed: VecDeque::new(),
         }
     }
 
@@ -190,18 +187,10 @@ impl Consensus {
     pub fn step(&mut self, message: Message) {
         let from = message.from;
         let committed = self.committed();
-        if message.msg_type == MessageType::MsgAppend && let Some(last) = message.entries.last() {
-            let bytes = message.entries.iter().map(|it| it.data.len()).sum();
-            self.timed.push_back((last.index, std::time::Instant::now(), bytes));
-        }
         // The only errors are for proposals, which don't come this way.
         let _ = self.raft.step(message);
         if self.leads() && self.committed() > committed {
             self.fastest_follower = Some(ReplicaId(from));
-            let committed = self.committed();
-            while let Some((_, at, bytes)) = self.timed.pop_front_if(|it| it.0 <= committed) {
-                runnel_proto::time!("commit", at.elapsed(), bytes);
-            }
         }
         // A rejection that was overtaken can push `next_idx` down to what is matched already.
         if let Some(progress) = self.raft.mut_prs().get_mut(from) {
@@ -314,7 +303,6 @@ impl Consensus {
         let may_defer = is_healthy_trio && self.deferred_bytes + data.len() <= MAX_DEFERRED_BYTES;
         let fastest = self.fastest_follower.filter(|id| may_defer && progress.get(id.0).is_some());
         let Some(fastest) = fastest else { return self.propose(data, false) };
-        runnel_proto::time!("thrifty", std::time::Duration::ZERO, data.len());
         self.deferred_bytes += data.len();
         self.append(data, false);
         self.deferred.get_or_insert(self.last_index());
@@ -348,9 +336,7 @@ impl Consensus {
 
     fn append(&mut self, data: Bytes, membership: bool) {
         assert!(self.leads(), "only a leader proposes");
-        let bytes = data.len();
         let appended = self.raft.append_entry(&mut [peer::Entry { term: 0, membership, data }.into_raft(0)]);
-        self.timed.push_back((self.last_index(), std::time::Instant::now(), bytes));
         assert!(appended, "no limit is set on uncommitted entries");
         if membership {
             self.raft.pending_conf_index = self.last_index();
@@ -537,11 +523,6 @@ impl Consensus {
             }
         }
         self.raft.msgs = new;
-        for message in self.released.iter().filter(|it| it.msg_type == MessageType::MsgAppendResponse) {
-            while let Some((_, at, bytes)) = self.timed.pop_front_if(|it| it.0 <= message.index) {
-                runnel_proto::time!("follower", at.elapsed(), bytes);
-            }
-        }
         self.released.drain(..)
     }
 

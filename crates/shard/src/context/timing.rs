@@ -180,7 +180,8 @@ impl RoundTrips {
         self.window.record(round_trip, now, ROUND_TRIP_PERIOD);
         self.measured_at = now;
         let excess = round_trip - self.window.extremes().map_or(round_trip, |it| it.shortest);
-        self.queueing = (self.queueing * (QUEUEING_SAMPLES - 1) + excess.min(LONGEST_QUEUEING)) / QUEUEING_SAMPLES;
+        self.queueing =
+            (self.queueing * (QUEUEING_SAMPLES - 1) + excess.min(LONGEST_QUEUEING)) / QUEUEING_SAMPLES;
     }
 
     /// By how much a round trip is usually longer than the shortest, if the peer still echoes.
@@ -205,6 +206,17 @@ impl RoundTrips {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn neither_distance_nor_one_stall_counts_as_a_queue() {
+        let queueing = |millis: fn(u32) -> u64| {
+            let (mut round_trips, at) = (RoundTrips::default(), |count| Instant::ZERO + HEARTBEAT * count);
+            (0..100).for_each(|count| round_trips.record(Duration::from_millis(millis(count)), at(count)));
+            round_trips.queueing(at(100)).map(|it| it.as_millis())
+        };
+        assert_eq!(queueing(|count| if count == 99 { 700 } else { 80 }), Some(1));
+        assert_eq!(queueing(|count| [14, 2, 14, 18][count as usize % 4]), Some(10));
+    }
 
     #[test]
     fn the_timeout_follows_late_heartbeats_between_its_floor_and_its_ceiling() {

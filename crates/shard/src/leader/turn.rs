@@ -23,7 +23,7 @@ impl Leading<'_> {
             let doubt = self.cx.view.clock.doubt(self.cx.term.unlogged_gap().unwrap_or(time), now);
             // On a busy node every packet and sync is shared anyway, and the faster of two answers is worth more.
             // On full disks, a follower that lacks an entry when the leader restarts may have no room for a transfer.
-            let is_thrifty = (!self.cx.view.is_busy || runnel_proto::trial::knob("thrifty").is_some())
+            let is_thrifty = !self.cx.view.is_busy
                 && self.cx.shard != ShardId::CONTROL
                 && !self.cx.rate_limit.is_disk_full();
             // A restored shard numbers its generation by the first time in its log, which must be the end of its gap.

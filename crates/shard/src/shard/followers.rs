@@ -717,7 +717,7 @@ impl Shard {
             PROBATION
                 + HANDOVER_GAP * earlier.filter(|shard| shard.nodes.first() == Some(&node.0)).count() as u32
         };
-        let is_relieved = cx.view.is_only_overburdened && own_wait < runnel_proto::trial::millis("strain").unwrap_or(runnel_cluster::peer::STRAINING_WAIT);
+        let is_relieved = cx.view.is_only_overburdened && !cx.view.health.is_strained();
         let own_reluctance = if is_relieved { Reluctance::None } else { cx.view.health.reluctance() };
         let reluctance = |node: NodeId| {
             cx.view.peers.all.get(&node).map_or(Reluctance::None, |peer| peer.health.reluctance())
@@ -756,13 +756,7 @@ impl Shard {
             Reluctance::Degraded => cx.view.is_only_overburdened,
             Reluctance::Drained => false,
         };
-        let is_strained = |node| cx.view.peers.all.get(&node).is_some_and(|peer| {
-            let wait = peer.health.input_wait();
-            peer.health.is_strained() || runnel_proto::trial::knob("strain").is_some() && match own_reluctance {
-                Reluctance::None => wait >= runnel_proto::trial::millis("strain").unwrap_or(runnel_cluster::peer::STRAINING_WAIT) && cx.view.health.waits_far_less_than(wait),
-                _ => !peer.health.waits_far_less_than(own_wait),
-            }
-        });
+        let is_strained = |node| cx.view.peers.all.get(&node).is_some_and(|peer| peer.health.is_strained());
         let is_better = |follower: &&Follower| {
             let node = follower.id.node();
             let is_preferred = placed.node_ids().take_while(|&it| it != cx.view.node).any(|it| it == node);
