@@ -102,6 +102,15 @@ impl Survey {
         self.leading().get(&shard).map(|(node, _)| *node)
     }
 
+    /// The most entries by which a replica's log is behind its leader's.
+    pub fn longest_lag(&self) -> u64 {
+        let leading = self.leading();
+        let lag = |replica: &ReplicaStatus| {
+            Some(leading.get(&ShardId(replica.shard))?.1.last_index.saturating_sub(replica.last_index))
+        };
+        self.statuses().flat_map(|status| &status.replicas).filter_map(lag).max().unwrap_or(0)
+    }
+
     /// Why the cluster is not whole, or `None` if it is: every node serves, and every shard has a leader
     /// under which all of its replicas vote.
     pub fn unready(&self) -> Option<String> {

@@ -11,7 +11,9 @@ use tempfile::TempDir;
 
 /// Linux gives no process a higher id. The file of delays has a place for each, and is sparse.
 const MAX_PID: u64 = 1 << 22;
-const DELAY_BYTES: u64 = size_of::<u64>() as u64;
+/// A place has a delay and then a cap.
+const FIELD_BYTES: u64 = size_of::<u64>() as u64;
+const PLACE_BYTES: u64 = 2 * FIELD_BYTES;
 
 /// The library, and the delays that it adds. They are all zero at first.
 #[derive(Debug)]
@@ -25,10 +27,10 @@ impl SlowDisks {
         let folder = tempfile::tempdir()?;
         fs::write(folder.path().join("slow_disks.c"), include_str!("slow_disks.c"))?;
         let delays = File::create(folder.path().join("delays"))?;
-        delays.set_len((MAX_PID + 1) * DELAY_BYTES)?;
+        delays.set_len((MAX_PID + 1) * PLACE_BYTES)?;
         let arguments = ["-O2", "-shared", "-fPIC", "-o", "slow_disks.so", "slow_disks.c", "-ldl"];
         let built = Command::new("cc").args(arguments).current_dir(&folder).status();
-        let built = built.context("`read_delay` and `slow_syncs` need a C compiler named `cc`")?;
+        let built = built.context("slow or capped disks need a C compiler named `cc`")?;
         ensure!(built.success(), "`cc` has failed");
         Ok(SlowDisks { folder, delays })
     }
@@ -49,8 +51,14 @@ impl SlowDisks {
         self.set(pid, delay)
     }
 
+    /// Caps the writes of one process, or else of every node that has no cap of its own. Zero lifts the cap.
+    pub fn cap_writes(&self, pid: Option<u32>, mib_per_s: u32) -> Result<()> {
+        let (rate, place) = (u64::from(mib_per_s) << 20, u64::from(pid.unwrap_or(0)));
+        Ok(self.delays.write_all_at(&rate.to_ne_bytes(), place * PLACE_BYTES + FIELD_BYTES)?)
+    }
+
     fn set(&self, place: u32, delay: Duration) -> Result<()> {
         let nanos = delay.as_nanos() as u64;
-        Ok(self.delays.write_all_at(&nanos.to_ne_bytes(), u64::from(place) * DELAY_BYTES)?)
+        Ok(self.delays.write_all_at(&nanos.to_ne_bytes(), u64::from(place) * PLACE_BYTES)?)
     }
 }

@@ -280,6 +280,7 @@ impl Director {
     }
 
     fn begin(&mut self, fault: &Fault, nodes: &[NodeId]) -> Result<()> {
+        let lag_entries = self.stage.scenario.lags_before_faults.then(|| self.cluster.survey().longest_lag());
         let began = self.disturb(fault.kind, nodes);
         let mut what = if fault.node == Target::All { "all nodes".to_owned() } else { name(nodes) };
         for &node in nodes {
@@ -289,7 +290,7 @@ impl Director {
             self.rebuilding.extend(fault.kind.hits_disk().then_some(node));
             self.active.push(Active { node, record: self.records.len(), ends, undo });
         }
-        self.record(fault.kind, what, began);
+        self.record(fault.kind, what, began).lag_entries = lag_entries;
         Ok(())
     }
 
@@ -308,12 +309,13 @@ impl Director {
         now
     }
 
-    pub(super) fn record(&mut self, kind: FaultKind, what: String, began: Moment) {
+    pub(super) fn record(&mut self, kind: FaultKind, what: String, began: Moment) -> &mut Record {
         if let Some(kind) = history_kind(kind) {
             self.stage
                 .record(|| Event::Fault(history::Fault { at: began.into(), kind, detail: what.clone() }));
         }
         self.records.push(Record::new(kind, what, began));
+ self.records.last_mut().expect("it was just added")
     }
 
     /// Notes restarted nodes that serve, and a cluster that is whole. Returns why it is not, if it looked.
@@ -384,7 +386,7 @@ pub(super) fn name(nodes: &[NodeId]) -> String {
 fn history_kind(kind: FaultKind) -> Option<history::FaultKind> {
     Some(match kind {
         FaultKind::Kill | FaultKind::Restart | FaultKind::Stop => history::FaultKind::Crash,
-        FaultKind::Pause | FaultKind::Stutter | FaultKind::SlowSyncs => history::FaultKind::Pause,
+        FaultKind::Pause | FaultKind::Stutter | FaultKind::SlowSyncs | FaultKind::CapDisk => history::FaultKind::Pause,
         FaultKind::Wipe | FaultKind::Destroy => history::FaultKind::DiskWiped,
         FaultKind::OldDisk => history::FaultKind::DiskRolledBack,
         FaultKind::FlipBit | FaultKind::Truncate => history::FaultKind::DiskDamaged,

@@ -13,6 +13,7 @@ use crate::time::Moment;
 pub enum Symptom {
     Loss(Loss),
     SlowSyncs { disks: Arc<SlowDisks>, pid: u32, delay: Duration },
+    CappedDisk { disks: Arc<SlowDisks>, pid: u32, mib_per_s: u32 },
 }
 
 /// One node's gray failure.
@@ -49,6 +50,7 @@ impl Gray {
             Symptom::Loss(loss) if is_on => loss.begin(),
             Symptom::Loss(loss) => loss.end(),
             Symptom::SlowSyncs { disks, pid, delay } => disks.delay_syncs(*pid, *delay * u32::from(is_on)),
+            Symptom::CappedDisk { disks, pid, mib_per_s } => disks.cap_writes(Some(*pid), mib_per_s * u32::from(is_on)),
         }
     }
 }

@@ -66,6 +66,9 @@ pub struct Record {
     /// Whom it hit.
     pub what: String,
     pub began: Moment,
+    /// How many entries a replica's log was behind its leader's just before, at most, in a run that asks.
+    #[serde(default)]
+    pub lag_entries: Option<u64>,
     /// From the node's start to its saying that it serves.
     pub restart: Option<Duration>,
     /// When the cluster was next seen to be whole.
@@ -76,6 +79,6 @@ pub struct Record {
 
 impl Record {
     pub fn new(kind: FaultKind, what: String, began: Moment) -> Record {
-        Record { kind, what, began, restart: None, recovered: None, rested: None }
+        Record { kind, what, began, lag_entries: None, restart: None, recovered: None, rested: None }
     }
 }

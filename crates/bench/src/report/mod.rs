@@ -120,6 +120,9 @@ struct FaultReport {
     kind: FaultKind,
     what: String,
     at_s: f64,
+    /// The longest lag of a replica just before, with `lags_before_faults`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    lag_entries: Option<u64>,
     stall_ms: Option<f64>,
     attach_max_ms: Option<f64>,
     restart_ms: Option<f64>,
@@ -322,6 +325,7 @@ impl FaultReport {
             kind: fault.kind,
             what: fault.what.clone(),
             at_s: millis(fault.began.since(run.start)).round() / 1000.0,
+            lag_entries: fault.lag_entries,
             stall_ms: Waits::sum(waits.iter().take(end).skip(first)).quantile_ms(1.0),
             attach_max_ms: Waits::sum(attaches).quantile_ms(1.0),
             restart_ms: fault.restart.map(millis),

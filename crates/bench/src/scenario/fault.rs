@@ -33,7 +33,10 @@ pub struct Fault {
     /// What `slow_syncs` adds to each sync.
     #[serde(default = "usual_delay", with = "humantime_serde")]
     pub delay: Duration,
-    /// Either of those two is on for so long, and then off for so long, in turn. With 0 it stays on.
+    /// What `cap_disk` lets the disk write.
+    #[serde(default = "usual_cap")]
+    pub mib_per_s: u32,
+    /// Any of those three is on for so long, and then off for so long, in turn. With 0 it stays on.
     #[serde(default, with = "humantime_serde")]
     pub on_and_off: Duration,
 }
@@ -42,7 +45,7 @@ impl Fault {
     /// A fault whose other keys have their defaults.
     pub fn new(at: Duration, kind: FaultKind, lasts: Duration, node: Target) -> Fault {
         let (loss, delay, on_and_off) = (usual_loss(), usual_delay(), Duration::ZERO);
-        Fault { at, kind, lasts, node, agents: one(), count: one(), wait: false, loss, delay, on_and_off }
+        Fault { at, kind, lasts, node, agents: one(), count: one(), wait: false, loss, delay, mib_per_s: usual_cap(), on_and_off }
     }
 }
 
@@ -67,6 +70,10 @@ fn one() -> usize {
 
 fn usual_loss() -> f64 {
     0.03
+}
+
+fn usual_cap() -> u32 {
+    10
 }
 
 fn usual_delay() -> Duration {
@@ -126,6 +133,8 @@ pub enum FaultKind {
     LosePackets,
     /// Each of the node's syncs takes longer.
     SlowSyncs,
+    /// The node's disk writes only so much a second.
+    CapDisk,
     /// A kill, and a start with an empty folder.
     Wipe,
     /// The folder is copied during a pause. When the time is up, the node restarts from the copy.
@@ -166,6 +175,10 @@ impl FaultKind {
     pub fn hits_network(self) -> bool {
         use FaultKind::*;
         matches!(self, Isolate | Partition | PartialPartition | Mute | Deafen | LosePackets)
+    }
+
+    pub fn slows_disk(self) -> bool {
+        matches!(self, FaultKind::SlowSyncs | FaultKind::CapDisk)
     }
 
     pub fn hits_disk(self) -> bool {

@@ -124,7 +124,7 @@ impl Scenario {
 
     fn validate_fault(&self, &Fault { kind, node, count, loss, on_and_off, .. }: &Fault) -> Result<()> {
         ensure!(are_shares(&[loss]), "its `loss` must be from 0 to 1");
-        let is_gray = matches!(kind, FaultKind::LosePackets | FaultKind::SlowSyncs);
+        let is_gray = kind == FaultKind::LosePackets || kind.slows_disk();
         ensure!(is_gray || on_and_off.is_zero(), "it can't be `on_and_off`");
         match node {
             Target::Node(node) => {

@@ -45,6 +45,13 @@ pub struct Scenario {
     /// A cluster of the run's own asks for access tokens, and each agent has one with its own subject.
     #[serde(default)]
     pub access_tokens: bool,
+    /// Each node's disk writes at most this much, as a cloud's does. 0 means no cap.
+    #[serde(default)]
+    pub disk_mib_per_s: u32,
+    /// The report says how far the replicas lagged just before each fault. It is off because asking the nodes delays a fault
+    /// a little. Turn it on where faults come soon after each other (journal 5000).
+    #[serde(default)]
+    pub lags_before_faults: bool,
     /// Further arguments of `runnel serve`, for experiments.
     #[serde(default)]
     pub serve_args: Vec<String>,
