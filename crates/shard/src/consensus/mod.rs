@@ -37,6 +37,9 @@ pub const APPEND_BYTES: u64 = 512 << 10;
 const APPENDS_IN_FLIGHT: usize = 512;
 /// How much applied data a leader keeps in memory for a follower that is a little behind.
 const SPARE_BYTES: usize = 2 << 20;
+/// It keeps this much while it feeds a follower that lacks no more. Otherwise further entries would have left memory by the
+/// end of each read, and the follower would never rejoin the stream.
+pub const JOINING_BYTES: u64 = 4 * SPARE_BYTES as u64;
 /// How much a thrifty leader keeps from a follower. This much fits in one append, and is far below [`SPARE_BYTES`],
 /// so the follower never depends on a read from the leader's disk.
 const MAX_DEFERRED_BYTES: usize = 64 << 10;
@@ -56,6 +59,8 @@ pub struct Follower {
     pub next: u64,
     /// Nothing is on its way there, and more may be sent.
     pub waiting: bool,
+    /// Appends may follow each other without waiting for its answers.
+    pub is_streaming: bool,
 }
 
 /// Writes that are not durable yet, and what waits for them.
@@ -181,6 +186,7 @@ impl Consensus {
             next: progress.next_idx,
             waiting: !progress.is_paused()
                 && (progress.state == ProgressState::Probe || progress.next_idx == progress.matched + 1),
+            is_streaming: !progress.is_paused() && progress.state == ProgressState::Replicate,
         })
     }
 
@@ -527,14 +533,15 @@ impl Consensus {
     }
 
     /// The state machine has got this far, which may be ahead of this replica's own disk. The entries after
-    /// `kept_after` stay in memory even so.
-    pub fn applied(&mut self, index: u64, kept_after: Option<u64>) {
+    /// `kept_after` stay in memory even so. So do a few more while a follower `is_joining` the stream.
+    pub fn applied(&mut self, index: u64, kept_after: Option<u64>, is_joining: bool) {
         let index = index.min(self.raft.raft_log.persisted);
         if index > self.raft.raft_log.applied {
             self.raft.commit_apply(index);
         }
         let wanted_after = self.followers().map(|follower| follower.matched).min().filter(|_| self.leads());
         let may_go = index.min(kept_after.unwrap_or(index));
-        self.log_mut().drop_data(wanted_after.unwrap_or(index), may_go, SPARE_BYTES);
+        let spare_bytes = if is_joining { JOINING_BYTES as usize } else { SPARE_BYTES };
+        self.log_mut().drop_data(wanted_after.unwrap_or(index), may_go, spare_bytes);
     }
 }

@@ -1,20 +1,37 @@
-//! How fast a busy leader feeds a follower that has fallen behind, while the shard has a majority without that one.
+//! How fast a leader feeds a follower that has fallen behind.
 //!
-//! Unpaced, the nodes of a zone that returns take all the CPU and disk that they can get, from the leaders too. A fixed
-//! rate could be slower than the traffic. So a follower gets a multiple of the shard's traffic, and a fixed rate on top.
+//! Until that follower has caught up, the next fault stops the shard. So it gets whatever the three parties have to spare:
+//!
+//! - **The follower and the link** show that by their answers. One append at a time is on its way, or a few while neither has a queue.
+//! - **The leader** has time to spare unless its input waits so long that it is strained. While the shard serves without
+//!   the follower, a strained leader gives it only a little more than the traffic. A fixed rate could be slower than that.
 //!
 //! The workers send those entries, so no thread can rest for them as for other [background work](runnel_model::budget).
-//! The pace falls instead while the leader's input waits.
 
 use std::time::Duration;
 
+use runnel_model::config::HEARTBEAT;
 use runnel_model::time::Instant;
 
-/// With this multiple, a follower needs at most as long to catch up as it was away.
-const TIMES_THE_TRAFFIC: u64 = 2;
-/// While the leader's input waits this long, a follower needs at most twice as long, and gets this part of the fixed rate.
-const STRAINED_INPUT_WAIT: Duration = Duration::from_millis(3);
+use crate::consensus::APPEND_BYTES;
+use crate::context::Peer;
+
+/// With this much on its way, a follower's disk and workers have work while its answers travel and the leader reads.
+const WINDOW_BYTES: u64 = 4 * APPEND_BYTES;
+/// A follower whose writes wait this long has a queue at its disk. At twice as long it would pass for slow.
+const QUEUED_WRITE_MILLIS: u32 = 25;
+/// A link has a queue once its round trips differ by this much.
+const QUEUED_LINK: Duration = HEARTBEAT;
+/// A strained leader gives this part of the fixed rate, beside one and a half times the traffic.
 const STRAINED_RATE_DIVISOR: u64 = 8;
+
+/// Whether another append may follow the `unanswered` bytes that are on their way to a node.
+pub fn has_room_for_append(peer: &Peer, unanswered: u64, now: Instant) -> bool {
+    unanswered + APPEND_BYTES <= WINDOW_BYTES
+        && peer.round_trips.extremes(now).is_some_and(|it| it.longest < it.shortest + QUEUED_LINK)
+        && peer.health.write_wait_millis < QUEUED_WRITE_MILLIS
+        && !peer.health.is_strained()
+}
 
 /// The last entries that were read back for one follower.
 #[derive(Clone, Copy, Default)]
@@ -30,20 +47,10 @@ impl CatchUpPace {
         CatchUpPace { bytes, read_at: now, logged_bytes }
     }
 
-    /// Whether the traffic and the time since then have paid for those entries.
-    pub fn allows_more(
-        &self,
-        logged_bytes: u64,
-        bytes_per_second: u64,
-        input_wait: Duration,
-        now: Instant,
-    ) -> bool {
+    /// Whether the traffic and the time since then have paid for those entries, at the pace of a strained leader.
+    pub fn allows_more(&self, logged_bytes: u64, bytes_per_second: u64, now: Instant) -> bool {
         let traffic = logged_bytes.saturating_sub(self.logged_bytes);
         let for_time = bytes_per_second.saturating_mul(now.since(self.read_at).as_millis() as u64) / 1_000;
-        let allowed = match input_wait < STRAINED_INPUT_WAIT {
-            true => TIMES_THE_TRAFFIC * traffic + for_time,
-            false => traffic + traffic / 2 + for_time / STRAINED_RATE_DIVISOR,
-        };
-        allowed >= self.bytes
+        traffic + traffic / 2 + for_time / STRAINED_RATE_DIVISOR >= self.bytes
     }
 }

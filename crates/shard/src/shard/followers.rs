@@ -15,13 +15,15 @@ use runnel_proto::wire;
 use smallvec::SmallVec;
 
 use super::Shard;
-use super::catch_up_pace::CatchUpPace;
-use crate::consensus::{APPEND_BYTES, Follower};
+use super::catch_up_pace::{CatchUpPace, has_room_for_append};
+use crate::consensus::{APPEND_BYTES, Follower, JOINING_BYTES};
 use crate::context::{Context, Extremes, Fetch, Load, NodeEvent, Peer, Purpose, ReadContext};
 
 /// How many reads for lagging followers a node has under way at once. A shard's entries lie apart, so on a network disk
 /// a few reads could not keep up with the new entries of all shards.
 const MAX_FETCHES: usize = 32;
+/// An entry that is not committed after this long shows that the shard needs its laggards.
+const LATE_COMMIT: Duration = Duration::from_millis(200);
 /// A handover that takes longer is called off.
 const HANDOVER_TIMEOUT: Duration = Duration::from_millis(500);
 /// A leader hands over no sooner than this after it began, or after its last attempt.
@@ -79,6 +81,8 @@ struct Heard {
     members_known_at: u64,
     needs_old_copies: bool,
     fetching: bool,
+    /// Entries have been read back for it since it last kept up.
+    is_fed: bool,
     pace: CatchUpPace,
     /// As in its last [`Report`].
     last_index: u64,
@@ -405,6 +409,7 @@ impl Shard {
             if matched >= heard.owed || cx.now >= heard.owed_since + allowance {
                 (heard.keeps_up, heard.matched) = (matched >= heard.owed, matched);
                 (heard.owed, heard.owed_since) = (last_index, cx.now);
+                heard.is_fed &= !heard.keeps_up;
                 heard.stuck_since = is_stuck.then(|| heard.stuck_since.unwrap_or(cx.now));
                 // If an append that was read back is lost, Raft waits for the entries after it, which nobody reads.
                 let is_long_stuck = heard.stuck_since.is_some_and(|since| cx.now >= since + SILENCE);
@@ -780,9 +785,10 @@ impl Shard {
             .map(|follower| follower.id)
     }
 
-    /// Whether followers that are far behind must leave room for the traffic, because the shard serves without them.
+    /// Whether followers that are far behind must leave room for the traffic, because the leader is strained and the shard
+    /// serves without them.
     fn must_catching_up_yield(&self, cx: ReadContext) -> bool {
-        cx.view.is_busy && self.serves_without_laggards(cx)
+        cx.view.is_busy && cx.view.health.is_strained() && self.serves_without_laggards(cx)
     }
 
     /// Whether the shard may be unable to serve until a replica has copied it.
@@ -801,10 +807,29 @@ impl Shard {
                 && self.followers.stuck_for(follower.id, cx.now).is_zero()
         };
         let current = self.consensus.followers().filter(is_current).map(|it| it.id).chain([self.id()]);
-        !self.followers.needs_all_voters && self.is_majority(&current.collect::<SmallVec<[_; 4]>>(), None)
+        // A replica with a slow disk passes for current, since the shard commits no faster than it. This one may be that replica.
+        let proposed_at = self.leader().and_then(|it| it.first_proposed_after(self.consensus.committed()));
+        let commits_late = proposed_at.is_some_and(|at| cx.now >= at + LATE_COMMIT + self.link_delay(cx));
+        !self.followers.needs_all_voters
+            && !commits_late
+            && self.is_majority(&current.collect::<SmallVec<[_; 4]>>(), None)
     }
 
-    /// Reads entries back for followers that have fallen behind what is in memory, an append at a time.
+    /// Whether a follower that is being fed lacks so little that the entries in memory should wait for it.
+    pub(super) fn has_joining_follower(&self, now: Instant) -> bool {
+        let log = self.consensus.log();
+        let is_joining = |follower: Follower| {
+            self.followers
+                .of(follower.id, now)
+                .is_some_and(|heard| heard.is_fed && heard.stuck_since.is_none())
+                && log.bytes_after(follower.next - 1) <= JOINING_BYTES
+        };
+        self.consensus.leads()
+            && self.followers.heard.values().any(|heard| heard.is_fed)
+            && self.consensus.followers().any(is_joining)
+    }
+
+    /// Reads entries back for followers that have fallen behind what is in memory, one read at a time.
     pub(super) fn fetch_for_followers(&mut self, cx: &mut Context) {
         if !self.consensus.leads() {
             return;
@@ -815,20 +840,24 @@ impl Shard {
             .followers()
             .filter(|follower| (log.base() + 1..log.first_in_memory()).contains(&follower.next))
         {
-            let must_yield = follower.waiting && self.must_catching_up_yield(cx.read());
+            let peer = cx.view.peers.all.get(&follower.id.node()).filter(|_| follower.is_streaming);
+            let has_room = follower.waiting
+                || peer.is_some_and(|peer| {
+                    has_room_for_append(peer, log.bytes_between(follower.matched, follower.next - 1), cx.now)
+                });
+            let must_yield = has_room && self.must_catching_up_yield(cx.read());
             let is_there = |heard: &&mut Heard| heard.replica == follower.id && cx.now < heard.at + SILENCE;
             let Some(heard) = self.followers.heard.get_mut(&follower.id.node()).filter(is_there) else {
                 continue;
             };
             let fixed_rate = cx.view.config.move_bytes_per_second / cx.view.leaders.max(1) as u64;
-            let input_wait = Duration::from_micros(cx.view.health.input_wait_micros.into());
-            if follower.waiting
-                && (!must_yield || heard.pace.allows_more(log.total_bytes(), fixed_rate, input_wait, cx.now))
+            if has_room
+                && (!must_yield || heard.pace.allows_more(log.total_bytes(), fixed_rate, cx.now))
                 && !heard.fetching
                 && !heard.takes_no_entries
                 && cx.local.jobs.for_followers < MAX_FETCHES
             {
-                heard.fetching = true;
+                (heard.fetching, heard.is_fed) = (true, true);
                 let block = log.block_to_read(follower.next);
                 let fetch = Fetch {
                     replica: follower.id,

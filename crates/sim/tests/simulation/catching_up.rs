@@ -1,4 +1,4 @@
-//! A node that returns to a busy cluster catches up faster than the traffic, and at full speed only if it is needed.
+//! A node that returns to a busy cluster catches up at full speed, unless its leader is strained and does not need it.
 
 use std::time::Duration;
 
@@ -25,41 +25,68 @@ fn load_until(world: &mut World, client: ClientId, is_done: impl Fn(&World) -> b
     world.now() - began
 }
 
-/// Lets C miss some traffic. Once it is back and `on_return` has run, `check` gets the time that it took to catch up.
-fn catch_up(is_strained: bool, on_return: fn(&mut World), check: fn(Duration) -> bool) {
-    let setup = |seed| {
-        let mut setup = Setup { options: Options::default(), is_strained, ..Setup::plain(3, seed) };
-        setup.config.move_bytes_per_second = 100_000;
-        setup
-    };
-    play_so_often(1, setup, |world, client| {
-        world.isolate(C);
-        let end = world.now() + ABSENCE;
-        load_until(world, client, |world| world.now() >= end);
-        world.rejoin(C);
-        on_return(world);
-        let last_index =
-            |world: &World, node| world.status(node).unwrap().replicas[SHARD.0 as usize].last_index;
-        let took = load_until(world, client, |world| last_index(world, C) + 20 >= last_index(world, A));
-        assert!(check(took), "it took {took:?}");
-    });
+fn strain(world: &mut World) {
+    for node in [A, B, C] {
+        world.delay_workers(node, Duration::from_millis(30), 1.0);
+    }
+}
+
+/// Lets C miss some traffic, and gives the time that it takes to catch up once it is back and `on_return` has run.
+fn time_to_catch_up(change: fn(&mut Setup), before: fn(&mut World), on_return: fn(&mut World)) -> Duration {
+    let mut setup = Setup { options: Options::default(), ..Setup::plain(3, 0) };
+    setup.config.move_bytes_per_second = 100_000;
+    change(&mut setup);
+    let mut world = World::ready(setup);
+    world.run_until("A leads", seconds(10), |world| world.leader(SHARD) == Some(A));
+    let client = world.add_client();
+    before(&mut world);
+    world.isolate(C);
+    let end = world.now() + ABSENCE;
+    load_until(&mut world, client, |world| world.now() >= end);
+    world.rejoin(C);
+    on_return(&mut world);
+    let last_index = |world: &World, node| world.status(node).unwrap().replicas[SHARD.0 as usize].last_index;
+    let took = load_until(&mut world, client, |world| last_index(world, C) + 20 >= last_index(world, A));
+    world.finish(&[chat()]);
+    println!("it took {took:?}");
+    took
 }
 
 #[test]
-fn a_follower_that_is_not_needed_catches_up_at_about_twice_the_traffic() {
-    catch_up(false, |_| {}, |took| (ABSENCE / 2..ABSENCE).contains(&took));
+fn a_follower_catches_up_at_once_even_if_its_leader_s_input_waits_a_little() {
+    assert!(time_to_catch_up(|_| {}, |_| {}, |_| {}) < ABSENCE / 10);
+    assert!(time_to_catch_up(|setup| setup.is_strained = true, |_| {}, |_| {}) < ABSENCE / 10);
 }
 
 #[test]
-fn a_leader_whose_input_waits_feeds_it_more_slowly_but_still_faster_than_the_traffic() {
-    catch_up(true, |_| {}, |took| (ABSENCE * 3 / 2..ABSENCE * 5 / 2).contains(&took));
+fn a_strained_leader_feeds_it_more_slowly_but_still_faster_than_the_traffic() {
+    assert!((ABSENCE * 3 / 2..ABSENCE * 5 / 2).contains(&time_to_catch_up(|_| {}, strain, |_| {})));
 }
 
 #[test]
 fn a_follower_that_is_needed_catches_up_at_once() {
-    for is_strained in [false, true] {
-        catch_up(is_strained, |world| world.kill(B), |took| took < ABSENCE / 4);
+    let faults: [fn(&mut World); 4] = [
+        |world| world.kill(B),
+        |world| world.cut(A, B),
+        |world| world.slow_syncs(B, Duration::from_millis(300)),
+        |world| world.slow_syncs(A, Duration::from_millis(300)),
+    ];
+    for fault in faults {
+        assert!(time_to_catch_up(|_| {}, strain, fault) < ABSENCE / 4);
     }
+}
+
+#[test]
+fn a_long_round_trip_does_not_limit_a_follower_to_one_append_at_a_time() {
+    let slow_links = |world: &mut World| world.slow_links(None, Duration::from_millis(40));
+    assert!(time_to_catch_up(|_| {}, slow_links, |_| {}) < ABSENCE / 4);
+}
+
+#[test]
+fn a_follower_rejoins_the_stream_although_entries_leave_memory_during_each_read() {
+    let slow_disks =
+        |setup: &mut Setup| setup.disk_latency = Duration::from_millis(15)..Duration::from_millis(16);
+    assert!(time_to_catch_up(slow_disks, |_| {}, |_| {}) < ABSENCE / 4);
 }
 
 #[test]
@@ -151,6 +178,8 @@ fn a_node_that_is_far_behind_after_a_cut_is_catching_up_and_not_ready() {
                 load_until(world, client, |world| world.now() >= end);
                 applied(world, B)
             };
+            // Otherwise it would have caught up before anybody could ask.
+            strain(world);
             world.isolate(node);
             let mut of_b = Vec::from_iter((0..ABSENCE.as_secs()).map(|_| load(world)));
             world.rejoin(node);
@@ -162,6 +191,9 @@ fn a_node_that_is_far_behind_after_a_cut_is_catching_up_and_not_ready() {
                 of_b.push(load(world));
             }
             assert!(applied(world, node) >= of_b[of_b.len() - 5], "it is ready while it is 4 s behind");
+            for node in [A, B, C] {
+                world.delay_workers(node, Duration::ZERO, 0.0);
+            }
             // The shard goes back to A, and no handover makes a node unready.
             let end = world.now() + ABSENCE;
             load_until(world, client, |world| {
