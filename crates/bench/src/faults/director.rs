@@ -315,7 +315,7 @@ impl Director {
                 .record(|| Event::Fault(history::Fault { at: began.into(), kind, detail: what.clone() }));
         }
         self.records.push(Record::new(kind, what, began));
- self.records.last_mut().expect("it was just added")
+        self.records.last_mut().expect("it was just added")
     }
 
     /// Notes restarted nodes that serve, and a cluster that is whole. Returns why it is not, if it looked.
@@ -386,7 +386,9 @@ pub(super) fn name(nodes: &[NodeId]) -> String {
 fn history_kind(kind: FaultKind) -> Option<history::FaultKind> {
     Some(match kind {
         FaultKind::Kill | FaultKind::Restart | FaultKind::Stop => history::FaultKind::Crash,
-        FaultKind::Pause | FaultKind::Stutter | FaultKind::SlowSyncs | FaultKind::CapDisk => history::FaultKind::Pause,
+        FaultKind::Pause | FaultKind::Stutter | FaultKind::SlowSyncs | FaultKind::CapDisk => {
+            history::FaultKind::Pause
+        }
         FaultKind::Wipe | FaultKind::Destroy => history::FaultKind::DiskWiped,
         FaultKind::OldDisk => history::FaultKind::DiskRolledBack,
         FaultKind::FlipBit | FaultKind::Truncate => history::FaultKind::DiskDamaged,

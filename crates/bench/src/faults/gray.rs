@@ -50,7 +50,9 @@ impl Gray {
             Symptom::Loss(loss) if is_on => loss.begin(),
             Symptom::Loss(loss) => loss.end(),
             Symptom::SlowSyncs { disks, pid, delay } => disks.delay_syncs(*pid, *delay * u32::from(is_on)),
-            Symptom::CappedDisk { disks, pid, mib_per_s } => disks.cap_writes(Some(*pid), mib_per_s * u32::from(is_on)),
+            Symptom::CappedDisk { disks, pid, mib_per_s } => {
+                disks.cap_writes(Some(*pid), mib_per_s * u32::from(is_on))
+            }
         }
     }
 }

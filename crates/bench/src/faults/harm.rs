@@ -74,9 +74,9 @@ impl Director {
                 let disks = self.stage.slow_disks.clone().expect("a run with slow disks has built them");
                 let pid = self.cluster.pid(node).expect("a fault hits only nodes that are up");
                 begin_gray(match fault.kind {
- FaultKind::CapDisk => Symptom::CappedDisk { disks, pid, mib_per_s: fault.mib_per_s },
- _ => Symptom::SlowSyncs { disks, pid, delay: fault.delay },
-})?
+                    FaultKind::CapDisk => Symptom::CappedDisk { disks, pid, mib_per_s: fault.mib_per_s },
+                    _ => Symptom::SlowSyncs { disks, pid, delay: fault.delay },
+                })?
             }
             partition => {
                 let links = self.links(

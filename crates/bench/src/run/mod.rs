@@ -84,12 +84,13 @@ pub fn measure(scenario: Scenario, options: Options) -> Result<Measurements> {
 
     let mut display = Display::new();
     display.show("starting", 0, 1, scenario.name.clone());
-    let has_slow_disks = scenario.disk_mib_per_s != 0 || plan.of_nodes.iter().any(|fault| fault.kind.slows_disk());
+    let has_slow_disks =
+        scenario.disk_mib_per_s != 0 || plan.of_nodes.iter().any(|fault| fault.kind.slows_disk());
     let slow_disks =
         (has_slow_disks || !scenario.read_delay().is_zero()).then(SlowDisks::build).transpose()?;
     if let Some(disks) = &slow_disks {
- disks.cap_writes(None, scenario.disk_mib_per_s)?;
-}
+        disks.cap_writes(None, scenario.disk_mib_per_s)?;
+    }
     let cluster = setup::start_cluster(&scenario, &options, &cores, slow_disks.as_ref())?;
     let stage = Arc::new(setup::set_stage(scenario, &options, cluster.as_ref(), slow_disks)?);
     let connections = (agents * stage.description.members.len()) as u64;

@@ -45,7 +45,19 @@ impl Fault {
     /// A fault whose other keys have their defaults.
     pub fn new(at: Duration, kind: FaultKind, lasts: Duration, node: Target) -> Fault {
         let (loss, delay, on_and_off) = (usual_loss(), usual_delay(), Duration::ZERO);
-        Fault { at, kind, lasts, node, agents: one(), count: one(), wait: false, loss, delay, mib_per_s: usual_cap(), on_and_off }
+        Fault {
+            at,
+            kind,
+            lasts,
+            node,
+            agents: one(),
+            count: one(),
+            wait: false,
+            loss,
+            delay,
+            mib_per_s: usual_cap(),
+            on_and_off,
+        }
     }
 }
 

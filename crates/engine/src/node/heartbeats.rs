@@ -181,9 +181,12 @@ impl Node {
             peer.reluctant_at = now;
         }
         let floor = &mut self.view.timeout_floor;
-        if take(&mut peer.is_suspected) && is_same_process {
-            let gap = now - peer.heard_at.unwrap_or(now);
-            floor.learn_from_mistake(gap.min(self.workers.local().signs_of_life(from).longest_gap(now)), now);
+        if take(&mut peer.is_suspected)
+            && let Some(heard_at) = peer.heard_at.filter(|_| is_same_process)
+            && self.workers.shards().any(|replica| replica.has_replaced(from, heard_at))
+        {
+            let gap = (now - heard_at).min(self.workers.local().signs_of_life(from).longest_gap(now));
+            floor.learn_from_mistake(gap, now);
         }
         floor.adopt(
             Duration::from_millis(heartbeat.timeout_floor_millis.into()),

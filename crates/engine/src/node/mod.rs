@@ -184,12 +184,18 @@ impl Node {
     /// Begins a turn. `wall` is the time of day, in milliseconds since the Unix epoch. Nothing from a socket may be from a later
     /// millisecond than this, so a turn that lasts into the next calls it again.
     pub fn set_time(&mut self, now: Instant, wall: u64) {
-        if now > std::mem::replace(&mut self.turn_at, now) + PAUSE {
+        let last_turn_at = std::mem::replace(&mut self.turn_at, now);
+        if now > last_turn_at + PAUSE {
             self.view.pause_grace_until = now + DAZE;
         }
         // Nothing is due before the first tick, however long recovery has taken.
         if self.ticks.next_at() != Instant::ZERO {
-            self.view.lateness.record(self.ticks.next_at(), now);
+            // A tick that a quiet node has left out became due only when the last turn found work for it.
+            let due = self.ticks.next_at().max(last_turn_at);
+            self.view.lateness.record(due, now);
+            if self.view.leaders > 0 {
+                self.view.timeout_floor.learn_from_own_stall(due, now);
+            }
         }
         self.now = now;
         let is_due = self.timekeeping.is_check_due(self.view.clock.wall() != wall, now);

@@ -7,8 +7,12 @@ use runnel_model::time::Instant;
 
 /// A late heartbeat lengthens the election timeout for between one and two of these periods.
 const LATENESS_PERIOD: Duration = Duration::from_secs(10);
-/// How long a mistaken election lengthens the cluster's election timeout.
-const FLOOR_LIFETIME: Duration = Duration::from_secs(3_600);
+/// How long a stall lengthens the cluster's election timeout.
+const FLOOR_LIFETIME: Duration = Duration::from_secs(45);
+/// What that timeout adds to the gap that the stall left. The next one may begin later between two heartbeats.
+const FLOOR_MARGIN: Duration = Duration::from_millis(150);
+/// A floor that comes back from a peer seems longer by its way there and back, and must not prolong itself.
+const ECHO_ALLOWANCE: Duration = Duration::from_secs(5);
 /// A round trip counts for between one and two of these periods.
 const ROUND_TRIP_PERIOD: Duration = Duration::from_secs(1);
 /// A sync counts for between one and two of these periods.
@@ -111,40 +115,60 @@ pub fn election_timeout(lateness: Duration, gap: Duration) -> Duration {
     by_heartbeats.min((HEARTBEAT + 2 * gap.max(lateness)).max(STREAM_SILENCE))
 }
 
-/// A longer election timeout, which the whole cluster uses for an hour after a healthy leader was taken for dead.
+/// A longer election timeout, which the whole cluster uses after a healthy leader was replaced, for as long as such stalls recur.
 ///
-/// Some networks and hosts stall a node every few minutes and are punctual in between, so [`Lateness`] has forgotten
-/// one stall by the next. Heartbeats spread the floor, because the next stall is likely to be on another node.
-#[derive(Clone, Copy, Default)]
+/// Some hosts stall a node now and then and are punctual in between, so [`Lateness`] has forgotten one stall by the next.
+/// Heartbeats spread the floor, because the next stall is likely to be on another node. A needless election delays messages
+/// about as long as the stall would have, while the floor delays every true failover. So it covers little more than the stalls, and ends soon.
+#[derive(Clone, Default)]
 pub struct TimeoutFloor {
+    /// Each is lower than those that end before it.
+    terms: Vec<FloorTerm>,
+}
+
+#[derive(Clone, Copy)]
+struct FloorTerm {
     timeout: Duration,
     until: Instant,
 }
 
 impl TimeoutFloor {
-    /// Learns from a leader that was given up, and whose next heartbeat came after a `gap`.
+    /// Learns from a leader that was replaced, and whose next heartbeat came after a `gap`.
     pub fn learn_from_mistake(&mut self, gap: Duration, now: Instant) {
         if (SHORTEST_SILENCE..SILENCE).contains(&gap) {
-            self.adopt(2 * gap, FLOOR_LIFETIME, now);
+            self.adopt(gap + FLOOR_MARGIN, FLOOR_LIFETIME, now);
         }
     }
 
-    /// Takes a floor that has `remaining` time to run, if it is higher than the present one.
-    pub fn adopt(&mut self, timeout: Duration, remaining: Duration, now: Instant) {
-        let timeout = timeout.min(SILENCE);
-        if timeout > self.timeout(now) {
-            *self = TimeoutFloor { timeout, until: now + remaining.min(FLOOR_LIFETIME) };
+    /// Prolongs a floor that is in force if this node, which leads shards, is so late for a timer that it needed one.
+    pub fn learn_from_own_stall(&mut self, due: Instant, now: Instant) {
+        if self.present(now).is_some() {
+            self.learn_from_mistake(HEARTBEAT + now.since(due), now);
         }
+    }
+
+    /// Takes a floor that has `remaining` time to run, unless one that is as high lasts about as long.
+    pub fn adopt(&mut self, timeout: Duration, remaining: Duration, now: Instant) {
+        let new = FloorTerm { timeout: timeout.min(SILENCE), until: now + remaining.min(FLOOR_LIFETIME) };
+        let covers = |it: &FloorTerm| it.timeout >= new.timeout && it.until + ECHO_ALLOWANCE >= new.until;
+        if now < new.until && !self.terms.iter().any(covers) {
+            self.terms.retain(|it| now < it.until && (it.timeout > new.timeout || it.until > new.until));
+            self.terms.push(new);
+        }
+    }
+
+    fn present(&self, now: Instant) -> Option<&FloorTerm> {
+        self.terms.iter().filter(|it| now < it.until).max_by_key(|it| it.timeout)
     }
 
     /// The shortest election timeout that is allowed at present, which is zero if there is no floor.
     pub fn timeout(&self, now: Instant) -> Duration {
-        if now < self.until { self.timeout } else { Duration::ZERO }
+        self.present(now).map_or(Duration::ZERO, |it| it.timeout)
     }
 
-    /// The time that the floor has left to run, in whole seconds. Rounding down makes an echoed floor run out.
+    /// The time that this timeout has left to run, in whole seconds. Rounding down makes an echoed floor run out.
     pub fn remaining_seconds(&self, now: Instant) -> u32 {
-        self.until.since(now).as_secs() as u32
+        self.present(now).map_or(0, |it| it.until.since(now).as_secs() as u32)
     }
 }
 
@@ -194,6 +218,33 @@ impl RoundTrips {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_floor_falls_to_what_later_stalls_need_and_then_ends() {
+        let (mut floor, millis) = (TimeoutFloor::default(), Duration::from_millis);
+        let own_stall = |floor: &mut TimeoutFloor, second| {
+            floor.learn_from_own_stall(Instant::from_secs(second) - millis(200), Instant::from_secs(second));
+        };
+        own_stall(&mut floor, 1);
+        assert_eq!(floor.timeout(Instant::from_secs(1)), Duration::ZERO, "no election was needless");
+        floor.learn_from_mistake(millis(600), Instant::from_secs(10));
+        own_stall(&mut floor, 40);
+        let timeouts = [41, 56, 86].map(|second| floor.timeout(Instant::from_secs(second)));
+        assert_eq!(timeouts, [millis(750), millis(450), Duration::ZERO]);
+    }
+
+    #[test]
+    fn a_floor_that_two_nodes_echo_over_a_slow_link_runs_out() {
+        let mut floors = [TimeoutFloor::default(), TimeoutFloor::default()];
+        floors[0].learn_from_mistake(Duration::from_millis(600), Instant::ZERO);
+        for turn in 0..60 {
+            let (sent_at, from) = (Instant::from_secs(turn), &floors[turn as usize % 2]);
+            let (timeout, remaining) = (from.timeout(sent_at), from.remaining_seconds(sent_at));
+            let arrived_at = sent_at + Duration::from_secs(1);
+            floors[(turn as usize + 1) % 2].adopt(timeout, Duration::from_secs(remaining.into()), arrived_at);
+        }
+        assert_eq!(floors.map(|floor| floor.timeout(Instant::from_secs(60))), [Duration::ZERO; 2]);
+    }
 
     #[test]
     fn the_timeout_follows_late_heartbeats_between_its_floor_and_its_ceiling() {

@@ -3,14 +3,15 @@
 //! A broken connection, or a heartbeat in which the leader no longer claims the shard, is acted on at
 //! once. Silence is given longer, since a busy machine is silent too. How much longer depends on how late
 //! the leader's heartbeats and entries, and this node's own timers, have recently been. Either way a campaign begins
-//! with pre-votes, which the other follower grants only once it has given up as well.
+//! with pre-votes, which the other follower grants only once it has given up as well. It does so no later than it would
+//! on a punctual link, so one late follower does not hold an election up.
 
 use std::time::Duration;
 
 use raft::StateRole;
 use raft::eraftpb::Message;
 use runnel_cluster::peer::{Lead, Report};
-use runnel_model::config::{HEARTBEAT, SILENCE, TICK};
+use runnel_model::config::{HEARTBEAT, SHORTEST_SILENCE, SILENCE, TICK};
 use runnel_model::ids::ReplicaId;
 use runnel_model::summary::LogEnd;
 use runnel_model::time::Instant;
@@ -39,6 +40,14 @@ const PRE_VOTE_LIFETIME: Duration = HEARTBEAT.saturating_mul(2);
 pub struct PreVoteRequest {
     message: Message,
     arrived_at: Instant,
+}
+
+/// The last leader that a replica has given up for its silence.
+#[derive(Clone, Copy)]
+pub struct SilentLeader {
+    node: NodeId,
+    term: u64,
+    given_up_at: Instant,
 }
 
 #[derive(Default)]
@@ -211,9 +220,21 @@ impl Shard {
         let signs = cx.local.signs_of_life(*node);
         let alive_at = heard_at.max(signs.last_at);
         let lateness = peer.lateness.longest().max(cx.view.lateness.longest());
-        let timeout = election_timeout(lateness, signs.longest_gap(alive_at));
+        let mut timeout = election_timeout(lateness, signs.longest_gap(alive_at));
+        // A leader's own lateness lengthens both followers' timeouts. If the other has given up, what lengthened this one
+        // was this node or its link, as when it has just caught up.
+        if self.pre_vote_request.as_ref().is_some_and(|it| cx.now < it.arrived_at + PRE_VOTE_LIFETIME) {
+            timeout = timeout.min(SHORTEST_SILENCE);
+        }
         let on_a_quick_link = latest.min(alive_at + timeout.max(cx.view.timeout_floor.timeout(cx.now)));
         Some(on_a_quick_link + peer.round_trips.slow_link_allowance())
+    }
+
+    /// Whether this replica has given `node` up for its silence since then, and an election has followed. None does if
+    /// the other follower still hears that leader.
+    pub fn has_replaced(&self, node: NodeId, since: Instant) -> bool {
+        self.silent_leader
+            .is_some_and(|it| it.node == node && it.given_up_at >= since && it.term < self.consensus.term())
     }
 
     /// Two followers never notice a failure at quite the same moment, so the later one keeps the other's request.
@@ -266,6 +287,11 @@ impl Shard {
             tracing::info!(shard = self.shard.0, ?silence, "the leader has fallen silent");
             if let Some(leader) = self.consensus.leader() {
                 cx.out.emit(NodeEvent::LeaderSuspected(leader.node()));
+                self.silent_leader = Some(SilentLeader {
+                    node: leader.node(),
+                    term: self.consensus.term(),
+                    given_up_at: cx.now,
+                });
             }
             self.lose_leader(cx.read());
         }

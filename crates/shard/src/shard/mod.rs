@@ -55,7 +55,7 @@ use crate::leader::{Lap, Leader, Leading, Progress, Watch};
 use crate::state::State;
 use cut::ApplyPause;
 use distance::Distance;
-use election::{ElectionTimer, PreVoteRequest};
+use election::{ElectionTimer, PreVoteRequest, SilentLeader};
 use followers::Followers;
 use lag::ApplyLag;
 use lease::Leases;
@@ -92,6 +92,7 @@ pub struct Shard {
     election_timer: ElectionTimer,
     /// The last request for a pre-vote, if it came while this replica still trusted its leader.
     pre_vote_request: Option<PreVoteRequest>,
+    silent_leader: Option<SilentLeader>,
     leases: Leases,
     apply_lag: ApplyLag,
     /// Whether its log, and what it has applied, are far behind what the shard has committed.
@@ -145,6 +146,7 @@ impl Shard {
             message_repair: MessageRepair::default(),
             election_timer: ElectionTimer::default(),
             pre_vote_request: None,
+            silent_leader: None,
             leases: Leases::new(cx.now),
             apply_lag: ApplyLag::default(),
             log_distance: Distance::default(),

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use runnel_client::protocol::{Operation, Suspension};
 use runnel_client::{NodeId, ReplicaRole};
-use runnel_model::config::{SHORTEST_LEASE, SHORTEST_SILENCE};
+use runnel_model::config::{HEARTBEAT, SHORTEST_LEASE, SHORTEST_SILENCE};
 use runnel_sim::{ClientId, Setup, World};
 
 use crate::cast::*;
@@ -107,7 +107,7 @@ fn a_leader_that_grows_later_and_later_is_kept() {
 }
 
 #[test]
-fn after_one_mistaken_election_the_whole_cluster_sits_out_such_stalls_for_an_hour() {
+fn after_one_mistaken_election_the_whole_cluster_sits_out_such_stalls_while_they_recur() {
     let mut world = World::ready(Setup { shards: 9, ..Setup::plain(9, 1) });
     let handovers =
         |world: &World| world.node_ids().into_iter().map(|id| world.gauge(id, "handovers")).sum::<u64>();
@@ -126,7 +126,60 @@ fn after_one_mistaken_election_the_whole_cluster_sits_out_such_stalls_for_an_hou
     for node in [5, 2, 3, 4, 6, 7, 8, 9] {
         assert!(!is_replaced(NodeId(node), seconds(1)), "node {node}");
     }
-    assert!(is_replaced(B, seconds(3_500)));
+    assert!(is_replaced(B, seconds(20)));
+}
+
+#[test]
+fn a_failover_is_quick_again_soon_after_a_mistaken_election() {
+    for (rest, limit) in [(seconds(25), millis(600)), (seconds(50), SHORTEST_SILENCE)] {
+        play(3, |world, client| {
+            world.sent(client);
+            world.pause(A);
+            world.run_for(millis(350));
+            world.unpause(A);
+            world.run_for(rest);
+            assert_eq!(world.leader(SHARD), Some(A));
+            let before = term(world, B);
+            world.pause(A);
+            let stall = time_taken(world, |world| {
+                world.run_until("B or C leads", seconds(1), |world| term(world, B) > before)
+            });
+            assert!(stall < limit + ELECTION, "{stall:?} after {rest:?}");
+        });
+    }
+}
+
+#[test]
+fn a_silence_that_led_to_no_election_does_not_slow_the_next_failover() {
+    play(3, |world, client| {
+        world.sent(client);
+        let before = term(world, B);
+        world.cut(A, C);
+        world.run_for(millis(450));
+        world.mend(A, C);
+        // By then C has forgotten the late heartbeat.
+        world.run_for(seconds(25));
+        assert_eq!(term(world, B), before);
+        world.pause(A);
+        let stall = time_taken(world, |world| world.sent(client));
+        assert!(stall < SHORTEST_SILENCE + ELECTION, "{stall:?}");
+    });
+}
+
+#[test]
+fn a_follower_that_has_been_late_itself_does_not_hold_an_election_up() {
+    for late in [B, C] {
+        play(3, |world, client| {
+            world.sent(client);
+            world.pause(late);
+            world.run_for(millis(380));
+            world.unpause(late);
+            world.run_for(seconds(2));
+            world.pause(A);
+            let stall = time_taken(world, |world| world.sent(client));
+            assert!(stall < SHORTEST_SILENCE + HEARTBEAT, "{stall:?} with {late:?} late");
+        });
+    }
 }
 
 #[test]
