@@ -39,7 +39,7 @@ const APPENDS_IN_FLIGHT: usize = 512;
 const SPARE_BYTES: usize = 2 << 20;
 /// It keeps this much while it feeds a follower that lacks no more. Otherwise further entries would have left memory by the
 /// end of each read, and the follower would never rejoin the stream.
-pub const JOINING_BYTES: u64 = 4 * SPARE_BYTES as u64;
+pub const JOINING_BYTES: u64 = 2 * SPARE_BYTES as u64;
 /// How much a thrifty leader keeps from a follower. This much fits in one append, and is far below [`SPARE_BYTES`],
 /// so the follower never depends on a read from the leader's disk.
 const MAX_DEFERRED_BYTES: usize = 64 << 10;
