@@ -113,12 +113,6 @@ impl EntryLog {
         next.map_or(0, |entry| self.total_bytes - entry.bytes_before)
     }
 
-    /// About the size of the remembered entries after `after` and up to `through`. Where the archive hides that, it is the size of their blocks.
-    pub fn bytes_between(&self, after: u64, through: u64) -> u64 {
-        let end = self.archive.block_of(through.max(self.base.index + 1)).map_or(through, |block| block.last);
-        self.bytes_after(after) - self.bytes_after(end)
-    }
-
     /// Adds an entry in place of any at or after its index.
     pub fn push(&mut self, header: EntryHeader, address: Address, data: Bytes) {
         assert!((self.last_archived() + 1..=self.last() + 1).contains(&header.index), "the log has no holes");

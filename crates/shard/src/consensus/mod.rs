@@ -59,8 +59,6 @@ pub struct Follower {
     pub next: u64,
     /// Nothing is on its way there, and more may be sent.
     pub waiting: bool,
-    /// Appends may follow each other without waiting for its answers.
-    pub is_streaming: bool,
 }
 
 /// Writes that are not durable yet, and what waits for them.
@@ -186,7 +184,6 @@ impl Consensus {
             next: progress.next_idx,
             waiting: !progress.is_paused()
                 && (progress.state == ProgressState::Probe || progress.next_idx == progress.matched + 1),
-            is_streaming: !progress.is_paused() && progress.state == ProgressState::Replicate,
         })
     }
 

@@ -2,36 +2,17 @@
 //!
 //! Until that follower has caught up, the next fault stops the shard. So it gets whatever the three parties have to spare:
 //!
-//! - **The follower and the link** show that by their answers. One append at a time is on its way, or a few while neither has a queue.
+//! - **The follower and the link** show that by their answers. Each shard has one append at a time on its way. More were
+//!   slower (journal 5000).
 //! - **The leader** has time to spare unless its input waits so long that it is strained. While the shard serves without
 //!   the follower, a strained leader gives it only a little more than the traffic. A fixed rate could be slower than that.
 //!
 //! The workers send those entries, so no thread can rest for them as for other [background work](runnel_model::budget).
 
-use std::time::Duration;
-
-use runnel_model::config::HEARTBEAT;
 use runnel_model::time::Instant;
 
-use crate::consensus::APPEND_BYTES;
-use crate::context::Peer;
-
-/// With this much on its way, a follower's disk and workers have work while its answers travel and the leader reads.
-const WINDOW_BYTES: u64 = 4 * APPEND_BYTES;
-/// A follower whose writes wait this long has a queue at its disk. At twice as long it would pass for slow.
-const QUEUED_WRITE_MILLIS: u32 = 25;
-/// A link has a queue once its round trips differ by this much.
-const QUEUED_LINK: Duration = HEARTBEAT;
 /// A strained leader gives this part of the fixed rate, beside one and a half times the traffic.
 const STRAINED_RATE_DIVISOR: u64 = 8;
-
-/// Whether another append may follow the `unanswered` bytes that are on their way to a node.
-pub fn has_room_for_append(peer: &Peer, unanswered: u64, now: Instant) -> bool {
-    unanswered + APPEND_BYTES <= WINDOW_BYTES
-        && peer.round_trips.extremes(now).is_some_and(|it| it.longest < it.shortest + QUEUED_LINK)
-        && peer.health.write_wait_millis < QUEUED_WRITE_MILLIS
-        && !peer.health.is_strained()
-}
 
 /// The last entries that were read back for one follower.
 #[derive(Clone, Copy, Default)]

@@ -15,7 +15,7 @@ use runnel_proto::wire;
 use smallvec::SmallVec;
 
 use super::Shard;
-use super::catch_up_pace::{CatchUpPace, has_room_for_append};
+use super::catch_up_pace::CatchUpPace;
 use crate::consensus::{APPEND_BYTES, Follower, JOINING_BYTES};
 use crate::context::{Context, Extremes, Fetch, Load, NodeEvent, Peer, Purpose, ReadContext};
 
@@ -829,7 +829,7 @@ impl Shard {
             && self.consensus.followers().any(is_joining)
     }
 
-    /// Reads entries back for followers that have fallen behind what is in memory, one read at a time.
+    /// Reads entries back for followers that have fallen behind what is in memory, an append at a time.
     pub(super) fn fetch_for_followers(&mut self, cx: &mut Context) {
         if !self.consensus.leads() {
             return;
@@ -840,18 +840,13 @@ impl Shard {
             .followers()
             .filter(|follower| (log.base() + 1..log.first_in_memory()).contains(&follower.next))
         {
-            let peer = cx.view.peers.all.get(&follower.id.node()).filter(|_| follower.is_streaming);
-            let has_room = follower.waiting
-                || peer.is_some_and(|peer| {
-                    has_room_for_append(peer, log.bytes_between(follower.matched, follower.next - 1), cx.now)
-                });
-            let must_yield = has_room && self.must_catching_up_yield(cx.read());
+            let must_yield = follower.waiting && self.must_catching_up_yield(cx.read());
             let is_there = |heard: &&mut Heard| heard.replica == follower.id && cx.now < heard.at + SILENCE;
             let Some(heard) = self.followers.heard.get_mut(&follower.id.node()).filter(is_there) else {
                 continue;
             };
             let fixed_rate = cx.view.config.move_bytes_per_second / cx.view.leaders.max(1) as u64;
-            if has_room
+            if follower.waiting
                 && (!must_yield || heard.pace.allows_more(log.total_bytes(), fixed_rate, cx.now))
                 && !heard.fetching
                 && !heard.takes_no_entries

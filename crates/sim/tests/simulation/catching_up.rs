@@ -77,12 +77,6 @@ fn a_follower_that_is_needed_catches_up_at_once() {
 }
 
 #[test]
-fn a_long_round_trip_does_not_limit_a_follower_to_one_append_at_a_time() {
-    let slow_links = |world: &mut World| world.slow_links(None, Duration::from_millis(40));
-    assert!(time_to_catch_up(|_| {}, slow_links, |_| {}) < ABSENCE / 4);
-}
-
-#[test]
 fn a_follower_rejoins_the_stream_although_entries_leave_memory_during_each_read() {
     let slow_disks =
         |setup: &mut Setup| setup.disk_latency = Duration::from_millis(15)..Duration::from_millis(16);
