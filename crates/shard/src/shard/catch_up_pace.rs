@@ -1,19 +1,17 @@
-//! How fast a busy leader feeds a follower that has fallen behind, while the shard has a majority without that one.
+//! How fast a leader feeds a follower that has fallen behind.
 //!
-//! Unpaced, the nodes of a zone that returns take all the CPU and disk that they can get, from the leaders too. A fixed
-//! rate could be slower than the traffic. So a follower gets a multiple of the shard's traffic, and a fixed rate on top.
+//! Until that follower has caught up, the next fault stops the shard. So it gets whatever the three parties have to spare:
+//!
+//! - **The follower and the link** show that by their answers. Each shard has one append at a time on its way. More were
+//!   slower (journal 5000).
+//! - **The leader** has time to spare unless its input waits so long that it is strained. While the shard serves without
+//!   the follower, a strained leader gives it only a little more than the traffic. A fixed rate could be slower than that.
 //!
 //! The workers send those entries, so no thread can rest for them as for other [background work](runnel_model::budget).
-//! The pace falls instead while the leader's input waits.
-
-use std::time::Duration;
 
 use runnel_model::time::Instant;
 
-/// With this multiple, a follower needs at most as long to catch up as it was away.
-const TIMES_THE_TRAFFIC: u64 = 2;
-/// While the leader's input waits this long, a follower needs at most twice as long, and gets this part of the fixed rate.
-const STRAINED_INPUT_WAIT: Duration = Duration::from_millis(3);
+/// A strained leader gives this part of the fixed rate, beside one and a half times the traffic.
 const STRAINED_RATE_DIVISOR: u64 = 8;
 
 /// The last entries that were read back for one follower.
@@ -30,20 +28,10 @@ impl CatchUpPace {
         CatchUpPace { bytes, read_at: now, logged_bytes }
     }
 
-    /// Whether the traffic and the time since then have paid for those entries.
-    pub fn allows_more(
-        &self,
-        logged_bytes: u64,
-        bytes_per_second: u64,
-        input_wait: Duration,
-        now: Instant,
-    ) -> bool {
+    /// Whether the traffic and the time since then have paid for those entries, at the pace of a strained leader.
+    pub fn allows_more(&self, logged_bytes: u64, bytes_per_second: u64, now: Instant) -> bool {
         let traffic = logged_bytes.saturating_sub(self.logged_bytes);
         let for_time = bytes_per_second.saturating_mul(now.since(self.read_at).as_millis() as u64) / 1_000;
-        let allowed = match input_wait < STRAINED_INPUT_WAIT {
-            true => TIMES_THE_TRAFFIC * traffic + for_time,
-            false => traffic + traffic / 2 + for_time / STRAINED_RATE_DIVISOR,
-        };
-        allowed >= self.bytes
+        traffic + traffic / 2 + for_time / STRAINED_RATE_DIVISOR >= self.bytes
     }
 }
