@@ -67,6 +67,7 @@ struct Channel {
     uncredited: u32,
     /// The channel is in `Worker::commits`.
     is_commit_due: bool,
+    delivered_at: Moment,
 }
 
 struct Topic {
@@ -89,6 +90,9 @@ pub struct Worker {
     pressures: Vec<Pressure<NodeId, Moment>>,
     /// The channels that each session holds, by [`SessionId`].
     holds: Vec<Vec<ChannelId>>,
+    /// For a trial: what has been seen of each session since it was opened, and when each shard last delivered.
+    traced: HashMap<SessionId, u8>,
+    last_delivered: HashMap<u32, Moment>,
     by_token: HashMap<(SessionId, u64), ChannelId>,
     /// Channels whose deliveries are to be committed, in the order of those times.
     commits: VecDeque<(Moment, ChannelId)>,
@@ -133,6 +137,8 @@ impl Worker {
             holds: routing.sessions().map(|_| vec![]).collect(),
             pressures: (0..routing.agents()).map(|_| Pressure::default()).collect(),
             by_token: HashMap::default(),
+            traced: HashMap::default(),
+            last_delivered: HashMap::default(),
             commits: VecDeque::new(),
             retries: VecDeque::new(),
             room: usize::MAX,
@@ -185,6 +191,7 @@ impl Worker {
             round: 0,
             uncredited: 0,
             is_commit_due: false,
+            delivered_at: Moment(0),
         });
     }
 
@@ -445,6 +452,10 @@ impl Worker {
                 self.on_slow_down(link);
                 return Ok(());
             }
+            if let event::Kind::Route(route) = &event && let Some(last) = self.last_delivered.remove(&route.shard) {
+                eprintln!("T {} 0 last {}", route.shard, last.millis());
+                eprintln!("T {} 0 route {}", route.shard, self.now.millis());
+            }
             match self.routing.on_event(link, event, self.now)? {
                 Some(Change::Opened { session, invites }) => self.on_opened(session, invites),
                 Some(Change::Split { parent, children }) => {
@@ -464,7 +475,16 @@ impl Worker {
         Ok(())
     }
 
+    fn trace(&mut self, session: SessionId, bit: u8, what: &str) {
+        if let Some(seen) = self.traced.get_mut(&session).filter(|seen| **seen & bit == 0) {
+            *seen |= bit;
+            let (shard, agent) = (self.routing.shard_of(session).0, self.routing.agent_of(session));
+            eprintln!("T {shard} {agent} {what} {}", self.now.millis());
+        }
+    }
+
     fn on_slow_down(&mut self, link: LinkId) {
+        eprintln!("T 0 {} slow{} {}", link.agent(), link.node().0, self.now.millis());
         let mut unanswered = 0;
         for (id, is_on_link) in self.routing.sessions_beside(link) {
             let session = &mut self.sessions[id.0 as usize];
@@ -489,7 +509,13 @@ impl Worker {
 
     fn on_opened(&mut self, session: SessionId, invites: bool) {
         self.sessions[session.0 as usize].on_opened();
+        if self.stage.schedule.get().is_some() {
+            self.traced.insert(session, 0);
+            self.trace(session, 1, "opened");
+        }
         for channel in self.holds[session.0 as usize].clone() {
+            let is_recent = self.now < self.channels[channel.0 as usize].delivered_at + Duration::from_millis(1_200);
+            let invites = invites && !(is_recent && self.routing.shard_of(session).0 % 2 == 0);
             match &mut self.channels[channel.0 as usize].hold {
                 hold @ (Hold::Live | Hold::Deferred) if invites => *hold = Hold::Deferred,
                 _ => self.reattach(channel),
@@ -527,6 +553,9 @@ impl Worker {
     }
 
     fn on_invite(&mut self, session: SessionId, invite: Invite) {
+        if !invite.tokens.is_empty() {
+            self.trace(session, 2, "invite");
+        }
         for token in invite.tokens {
             if let Some(&channel) = self.by_token.get(&(session, token)).filter(|it| self.is_deferred(**it)) {
                 self.reattach(channel);
@@ -565,6 +594,11 @@ impl Worker {
 
     fn on_answer(&mut self, session: SessionId, answer: Answer) {
         let is_refused = matches!(&answer.kind, Some(answer::Kind::Refused(error)) if is_passing(error));
+        if is_refused {
+            self.trace(session, 32, "refused");
+        } else if matches!(answer.kind, Some(answer::Kind::Sent(_))) {
+            self.trace(session, 4, "sent");
+        }
         let Some(call) = self.sessions[session.0 as usize].on_answer(answer.number, is_refused, self.instant)
         else {
             return;
@@ -644,7 +678,10 @@ impl Worker {
     fn on_delivery(&mut self, session: SessionId, delivery: Delivery) {
         let Delivery { shard, token, message, .. } = delivery;
         let Some(id) = self.held_channel(session, token) else { return };
+        self.trace(session, 8, "delivery");
+        self.last_delivered.insert(shard, self.now);
         let (channel, message) = (&mut self.channels[id.0 as usize], message.unwrap_or_default());
+        channel.delivered_at = self.now;
         if channel.hold != Hold::Live {
             return;
         }
