@@ -565,12 +565,28 @@ pub struct Health {
     /// How late its ticks have lately been, or how long its clients have waited to be read, on average.
     #[prost(uint32, tag = "173")]
     pub input_wait_micros: u32,
+    /// How much of its cores' time the host of its virtual machine has lately taken, if it is busy enough to tell.
+    #[prost(uint32, optional, tag = "5102")]
+    pub steal_percent: Option<u32>,
 }
 
 /// A node whose input waits this long has as much as it can carry.
 pub const STRAINING_WAIT: Duration = Duration::from_millis(20);
 
+/// From this much steal on, a busy machine's packets and syncs queue, however little its node's input waits (journal 5102).
+const HIGH_STEAL_PERCENT: u32 = 25;
+
 impl Health {
+    /// See [`Self::steal_percent`].
+    pub fn has_high_steal(&self) -> bool {
+        self.steal_percent >= Some(HIGH_STEAL_PERCENT)
+    }
+
+    /// Whether it is known to have at most half as much steal.
+    pub fn has_far_less_steal_than(&self, other: &Health) -> bool {
+        self.steal_percent.zip(other.steal_percent).is_some_and(|(own, theirs)| 2 * own <= theirs)
+    }
+
     /// See [`Self::input_wait_micros`].
     pub fn input_wait(&self) -> Duration {
         Duration::from_micros(self.input_wait_micros.into())

@@ -113,7 +113,11 @@ const SIZES: &[(&str, &str, &str)] = &[
         "disk_slower_than_peers",
         "1 while others lead because its syncs have been slow.",
     ),
-    ("short_of_cpu", "short_of_cpu", "1 while others lead because its input has been waiting."),
+    (
+        "short_of_cpu",
+        "short_of_cpu",
+        "1 while others lead because its input has been waiting, or its host takes its cores.",
+    ),
     ("losing_packets", "losing_packets", "1 while others lead because it has been losing packets."),
     (
         "refuses_subjects",

@@ -26,12 +26,14 @@ impl Scheduling {
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub struct CoreTimes {
     idle: u64,
+    stolen: u64,
     all: u64,
 }
 
 impl CoreTimes {
     /// The columns of `/proc/stat` up to stolen time. The later ones repeat parts of these.
     const COLUMNS: usize = 8;
+    const STOLEN_COLUMN: usize = 7;
     /// A core is idle also while a thread waits for the disk.
     const IDLE_COLUMNS: [usize; 2] = [3, 4];
 
@@ -55,6 +57,7 @@ impl CoreTimes {
                 columns.split(' ').flat_map(str::parse::<u64>).take(Self::COLUMNS).enumerate()
             {
                 times.all += ticks;
+                times.stolen += if column == Self::STOLEN_COLUMN { ticks } else { 0 };
                 times.idle += if Self::IDLE_COLUMNS.contains(&column) { ticks } else { 0 };
             }
         }
@@ -63,8 +66,17 @@ impl CoreTimes {
 
     /// The share of their time since `earlier` for which they were idle, unless none has been counted.
     pub fn idle_since(self, earlier: CoreTimes) -> Option<f64> {
+        self.share_since(earlier, |times| times.idle)
+    }
+
+    /// The same for the time that the host of a virtual machine has taken.
+    pub fn stolen_since(self, earlier: CoreTimes) -> Option<f64> {
+        self.share_since(earlier, |times| times.stolen)
+    }
+
+    fn share_since(self, earlier: CoreTimes, part: fn(CoreTimes) -> u64) -> Option<f64> {
         let all = self.all.checked_sub(earlier.all).filter(|&all| all > 0)?;
-        Some(self.idle.saturating_sub(earlier.idle) as f64 / all as f64)
+        Some(part(self).saturating_sub(part(earlier)) as f64 / all as f64)
     }
 }
 
@@ -78,5 +90,6 @@ mod tests {
             "cpu  9 9 9 9 9 9 9 9 0 0\ncpu0 0 0 0 900 0 0 0 0 0 0\ncpu1 40 0 10 20 5 0 5 20 7 0\nintr 1 2";
         let times = CoreTimes::parse(stat, |core| core == 1);
         assert_eq!([times.idle_since(CoreTimes::default()), times.idle_since(times)], [Some(0.25), None]);
+        assert_eq!(times.stolen_since(CoreTimes::default()), Some(0.2));
     }
 }

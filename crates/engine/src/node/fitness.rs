@@ -86,6 +86,11 @@ impl Node {
         self.fitness.input.workers = delays;
     }
 
+    /// Takes the share of the cores' time that the host has taken in about the last second.
+    pub fn set_steal(&mut self, share: Option<f64>) {
+        self.view.health.steal_percent = share.map(|share| (100.0 * share) as u32);
+    }
+
     /// How late its ticks have lately been, or how long its clients have waited to be read, on average.
     pub fn input_wait(&self) -> Duration {
         self.fitness.input.mean()
@@ -104,7 +109,7 @@ impl Node {
         delays.get(delays.len().saturating_sub(1) / 2).copied().unwrap_or_default()
     }
 
-    /// Whether this node's input has lately waited much longer than its peers', and not because of its load.
+    /// Whether this node has lately had much less CPU than its peers, and not because of its load.
     pub(super) fn is_short_of_cpu(&self) -> bool {
         self.is_starved() || self.fitness.overburden.is_confirmed(self.now)
     }
@@ -198,6 +203,10 @@ impl Node {
         let is_slower =
             waited_millis >= SLOW_WRITE_MILLIS && is_outlier(waited_millis, |it| it.write_wait_millis);
         let loses_more = loss >= NOTABLE_LOSS && is_outlier(loss, |it| it.packet_loss);
+        // This shows before a node has any shard to lead, so it is not given some only to fall behind with them.
+        let with_less_steal =
+            peers.iter().filter(|peer| peer.health.has_far_less_steal_than(&self.view.health));
+        let has_more_steal = self.view.health.has_high_steal() && 2 * with_less_steal.count() > peers.len();
         let healths = Vec::from_iter(peers.iter().map(|peer| peer.health));
 
         let (has_handed_over, sends) = (self.is_starved(), self.workers.local().counters.sends);
@@ -208,7 +217,9 @@ impl Node {
             fitness.starvation.confirm(now);
         }
         // Where every node has every shard, what one gives up weighs too much on the others.
-        if self.view.cluster.members.len() > REPLICAS && fitness.input.is_overburdened(&healths, now) {
+        if self.view.cluster.members.len() > REPLICAS
+            && (fitness.input.is_overburdened(&healths, now) || has_more_steal)
+        {
             fitness.overburden.confirm(now);
         }
         fitness.slower_syncs.observe(is_slower, now);

@@ -24,6 +24,9 @@ const BYTES_PER_WORK: f64 = 1_000.0;
 const BALANCE_INTERVAL: Duration = Duration::from_millis(500);
 /// How often a busy node looks how many cores it may use. That reads several files.
 const CORES_INTERVAL: Duration = Duration::from_secs(2);
+/// Steal is measured over this time, while the workers together are at least so busy.
+const STEAL_INTERVAL: Duration = Duration::from_secs(1);
+const BUSY_FOR_STEAL: f64 = 0.25;
 
 /// The threads end when this is dropped.
 pub struct Scaling<'scope, 'env> {
@@ -43,6 +46,8 @@ pub struct Scaling<'scope, 'env> {
     work_per_second: f64,
     /// As of the last review that found the node busy.
     core_times: CoreTimes,
+    times_for_steal: Option<CoreTimes>,
+    steal_due_at: Instant,
     cores: Cores,
     most_for_cores: usize,
     cores_due_at: Instant,
@@ -65,6 +70,8 @@ impl<'scope, 'env> Scaling<'scope, 'env> {
             active_clients: 0,
             work_per_second: 0.0,
             core_times: CoreTimes::default(),
+            times_for_steal: None,
+            steal_due_at: Instant::now(),
             cores: Cores::new(),
             most_for_cores: 1,
             cores_due_at: Instant::now(),
@@ -92,6 +99,7 @@ impl<'scope, 'env> Scaling<'scope, 'env> {
         let waiting =
             paused.workers.iter_mut().map(|thread| thread.shares.waited).sum::<f64>() / busy.len() as f64;
         let mut load = Load { workers: busy.len(), busy: busy.iter().sum(), late, waiting, step, idle: 1.0 };
+        self.report_steal(paused, load.busy, now);
         if load.is_light() && for_replay.is_none() && !self.config.shuffles_workers {
             self.policy = Policy::default();
             return;
@@ -121,6 +129,17 @@ impl<'scope, 'env> Scaling<'scope, 'env> {
             self.balance(paused, workers, now);
         }
         self.end_threads(workers, paused);
+    }
+
+    /// A node with little to do has no queues that steal could lengthen, and spares itself the reading.
+    fn report_steal(&mut self, paused: &mut Paused, busy: f64, now: Instant) {
+        if now >= self.steal_due_at {
+            self.steal_due_at = now + STEAL_INTERVAL;
+            let times = (busy >= BUSY_FOR_STEAL).then(|| CoreTimes::read(self.cores.avoided)).flatten();
+            let earlier = std::mem::replace(&mut self.times_for_steal, times);
+            let steal = times.zip(earlier).and_then(|(times, earlier)| times.stolen_since(earlier));
+            paused.shared.broker.set_steal(steal);
+        }
     }
 
     /// Gives a number at most once: when the node begins to serve, and is about to replay much of its log.

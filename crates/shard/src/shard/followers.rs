@@ -722,7 +722,8 @@ impl Shard {
             PROBATION
                 + HANDOVER_GAP * earlier.filter(|shard| shard.nodes.first() == Some(&node.0)).count() as u32
         };
-        let is_relieved = cx.view.is_only_overburdened && !cx.view.health.is_strained();
+        let is_relieved =
+            cx.view.is_only_overburdened && !cx.view.health.is_strained() && !cx.view.health.has_high_steal();
         let own_reluctance = if is_relieved { Reluctance::None } else { cx.view.health.reluctance() };
         let reluctance = |node: NodeId| {
             cx.view.peers.all.get(&node).map_or(Reluctance::None, |peer| peer.health.reluctance())
