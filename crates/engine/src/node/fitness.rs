@@ -61,7 +61,7 @@ impl Default for Fitness {
             packet_loss: Symptom::new(RELUCTANT_FOR),
             input: InputWait::default(),
             starvation: Symptom::new(RELUCTANT_FOR),
-            overburden: Symptom::new(RELUCTANT_FOR),
+            overburden: Symptom::new(*RELUCTANT_FOR.start()..=*RELUCTANT_FOR.start()),
         }
     }
 }

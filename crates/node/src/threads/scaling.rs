@@ -138,7 +138,8 @@ impl<'scope, 'env> Scaling<'scope, 'env> {
             let times = (busy >= BUSY_FOR_STEAL).then(|| CoreTimes::read(self.cores.avoided)).flatten();
             let earlier = std::mem::replace(&mut self.times_for_steal, times);
             let steal = times.zip(earlier).and_then(|(times, earlier)| times.stolen_since(earlier));
-            paused.shared.broker.set_steal(steal);
+            let seconds = std::time::UNIX_EPOCH.elapsed().unwrap().as_secs();
+            paused.shared.broker.set_steal(steal.filter(|_| seconds / 30 % 2 == 1));
         }
     }
 
