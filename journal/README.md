@@ -52,6 +52,8 @@ When you add an entry, add one line for it to the list where it belongs.
 - [198](198-the-long-run.md) The first long run on 40 machines, and a floor for the election timeout after a mistaken election.
 - [1700](1700-leaders-leave-a-gray-node.md) Leaders leave a node that loses packets or syncs slowly, and a drained zone.
 - [1701](1701-stalls-at-the-peak.md) What failovers, restarts and growth cost at 1M messages a second, handovers that timed out, and the pace of catching up.
+- [5000](5000-catching-up-with-what-is-to-spare.md) Only a strained leader paces a follower that catches up, so that the next fault finds it ready.
+- [5001](5001-the-timeout-comes-back.md) The floor of the election timeout lasts only while stalls recur, and one late follower holds no election up.
 
 ## Lost, old and damaged disks
 

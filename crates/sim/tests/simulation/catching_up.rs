@@ -69,11 +69,20 @@ fn a_follower_that_is_needed_catches_up_at_once() {
         |world| world.kill(B),
         |world| world.cut(A, B),
         |world| world.slow_syncs(B, Duration::from_millis(300)),
-        |world| world.slow_syncs(A, Duration::from_millis(300)),
+        |world| world.hang_disk(A),
     ];
     for fault in faults {
         assert!(time_to_catch_up(|_| {}, strain, fault) < ABSENCE / 4);
     }
+}
+
+#[test]
+fn a_follower_is_needed_while_the_other_confirms_steadily_but_late() {
+    let delay_answers = |world: &mut World| {
+        strain(world);
+        world.slow_link(B, A, Duration::from_millis(350));
+    };
+    assert!(time_to_catch_up(|_| {}, delay_answers, |_| {}) < ABSENCE / 4);
 }
 
 #[test]
