@@ -10,8 +10,9 @@ import random
 import signal
 import socket
 import subprocess
-from collections.abc import Awaitable, Callable
+from collections.abc import AsyncIterator, Awaitable, Callable
 from pathlib import Path
+from typing import Any
 
 import runnel
 
@@ -34,6 +35,20 @@ async def until(condition: Callable[[], object | Awaitable[object]]) -> None:
     while not (await value if inspect.isawaitable(value := condition()) else value):
         assert loop.time() < deadline, "the condition never held"
         await asyncio.sleep(0.005)
+
+
+@contextlib.asynccontextmanager
+async def child(*command: str | Path, **options: Any) -> AsyncIterator[asyncio.subprocess.Process]:
+    """A process that has ended, with its pipes closed, when the block ends."""
+    process = await asyncio.create_subprocess_exec(*command, **options)
+    try:
+        yield process
+    finally:
+        with contextlib.suppress(ProcessLookupError):
+            process.kill()
+        if process.stdin:
+            process.stdin.close()
+        await process.communicate()
 
 
 def free_ports(count: int) -> range:

@@ -14,7 +14,7 @@ from pathlib import Path
 from unittest.mock import Mock
 
 import pytest
-from cluster import PATIENCE, PROGRAM, Cluster, until
+from cluster import PATIENCE, PROGRAM, Cluster, child, until
 from stage import Stage, error
 
 import runnel
@@ -102,10 +102,8 @@ async def lose_two_workers(cluster: Cluster, client: runnel.Client, topic: str) 
         looks = [(await client.inspect(name, topic=topic)).groups["default"] for name in ("a", "b")]
         if any(look.paused.attempts >= 2 for look in looks):
             return
-        victim = await asyncio.create_subprocess_exec(
-            sys.executable, "-c", VICTIM, topic, env=cluster.environment()
-        )
-        await asyncio.wait_for(victim.wait(), PATIENCE)
+        async with child(sys.executable, "-c", VICTIM, topic, env=cluster.environment()) as victim:
+            await asyncio.wait_for(victim.wait(), PATIENCE)
         await asyncio.sleep(1)
 
 

@@ -10,7 +10,7 @@ from collections.abc import AsyncIterator, Iterator
 from pathlib import Path
 
 import pytest
-from cluster import PATIENCE, PROGRAM, until
+from cluster import PATIENCE, PROGRAM, child, until
 from playwright.async_api import Page, Route, expect
 from test_console import card, find, page
 from turns_kit import background
@@ -38,13 +38,9 @@ async def client(nodes: LocalCluster) -> AsyncIterator[runnel.Client]:
 async def server(nodes: LocalCluster) -> AsyncIterator[asyncio.subprocess.Process]:
     """Answers the topic `turns`, without end."""
     script, pipe = Path(__file__).with_name("turns_server.py"), asyncio.subprocess.PIPE
-    server = await asyncio.create_subprocess_exec(
-        sys.executable, script, "agent", "turns", stdout=pipe, env={"RUNNEL_SERVERS": nodes.servers}
-    )
-    yield server
-    if server.returncode is None:
-        server.kill()
-    await server.wait()
+    environment = {"RUNNEL_SERVERS": nodes.servers}
+    async with child(sys.executable, script, "agent", "turns", stdout=pipe, env=environment) as server:
+        yield server
 
 
 async def hear(server: asyncio.subprocess.Process, word: str) -> None:

@@ -9,7 +9,7 @@ import textwrap
 
 import aiohttp
 import pytest
-from cluster import PATIENCE, Cluster
+from cluster import PATIENCE, Cluster, child
 
 from runnel.turns import Turns
 from runnel.turns._lifespan import set_by_sigterm
@@ -71,8 +71,7 @@ async def test_it_answers_and_drains(mode: str, cluster: Cluster, topic: str, tu
         mode,
         str(PATIENCE),
     ]
-    server = await asyncio.create_subprocess_exec(*command, stdin=pipe, stdout=pipe, stderr=pipe)
-    try:
+    async with child(*command, stdin=pipe, stdout=pipe, stderr=pipe) as server:
         assert server.stdout
         async with aiohttp.ClientSession(f"http://127.0.0.1:{int(await server.stdout.readline())}") as http:
 
@@ -90,10 +89,6 @@ async def test_it_answers_and_drains(mode: str, cluster: Cluster, topic: str, tu
                 # It serves until it has drained, and leaves this turn to another server.
                 assert await post("late") == 202
         _, log = await asyncio.wait_for(server.communicate(b"\n"), PATIENCE)
-    finally:
-        if server.returncode is None:
-            server.kill()
-            await server.wait()
     [turn] = await turns.read("c")
     assert (turn["status"], turn["text"], turn["attempt"]) == ("completed", "nobody ends", 1)
     assert all(late["status"] == "queued" for late in await turns.read("late"))

@@ -3,19 +3,18 @@
 from __future__ import annotations
 
 import asyncio
-import contextlib
-import itertools
 import os
 import signal
 import subprocess
-from collections.abc import AsyncIterator, Awaitable, Callable, Iterator
+from collections.abc import Awaitable, Callable, Iterator
 from pathlib import Path
 
 import pytest
 from cluster import PATIENCE, PROGRAM, Cluster, until
+from proxy import proxy
 
 import runnel
-from runnel._connection import Dialer, split_address
+from runnel._connection import Dialer
 
 
 @pytest.fixture(params=["plain", "with TLS and tokens"])
@@ -49,31 +48,6 @@ def hidden(monkeypatch: pytest.MonkeyPatch) -> set[str]:
     return addresses
 
 
-@contextlib.asynccontextmanager
-async def balancer(nodes: list[str]) -> AsyncIterator[str]:
-    """A plain TCP balancer, which gives each connection to the next node and checks nobody's health."""
-    turns = itertools.cycle(nodes)
-    tasks: list[asyncio.Task[None]] = []
-
-    async def copy(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
-        with contextlib.closing(writer), contextlib.suppress(OSError):
-            while data := await reader.read(1 << 16):
-                writer.write(data)
-                await writer.drain()
-
-    async def forward(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
-        with contextlib.closing(writer), contextlib.suppress(OSError):
-            node_reader, node_writer = await asyncio.open_connection(*split_address(next(turns)))
-            await asyncio.gather(copy(reader, node_writer), copy(node_reader, writer))
-
-    def accept(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
-        tasks.append(asyncio.create_task(forward(reader, writer)))
-
-    with contextlib.closing(await asyncio.start_server(accept, "127.0.0.1", 0)) as server:
-        yield f"127.0.0.1:{server.sockets[0].getsockname()[1]}"
-    await until(lambda: all(task.done() for task in tasks))
-
-
 async def conversations(client: runnel.Client) -> Callable[[], Awaitable[None]]:
     """Attaches channels in every shard. The result sends on each, and expects each message exactly once."""
     names = [f"chat-{os.urandom(4).hex()}" for _ in range(40)]
@@ -100,7 +74,7 @@ async def test_behind_a_balancer_conversations_survive_the_loss_of_leaders_and_r
     own_cluster: Cluster, hidden: set[str], clean_loop: None
 ) -> None:
     hidden.update(own_cluster.servers)
-    async with balancer(own_cluster.servers) as address, runnel.Client(address, timeout=PATIENCE) as client:
+    async with proxy(own_cluster.servers) as address, runnel.Client(address, timeout=PATIENCE) as client:
         converse = await conversations(client)
         await converse()
         # Every node leads some shards, and the balancer makes each a relay in turn.
@@ -143,7 +117,7 @@ async def test_a_relay_is_found_although_the_balancer_leads_to_it_only_once(
     cluster: Cluster, hidden: set[str], clean_loop: None
 ) -> None:
     hidden.update(cluster.servers[1:])
-    async with balancer(cluster.servers) as address, runnel.Client(address, timeout=PATIENCE) as client:
+    async with proxy(cluster.servers) as address, runnel.Client(address, timeout=PATIENCE) as client:
         await client.ready()
         hidden.add(address)
         await (await conversations(client))()

@@ -19,7 +19,7 @@ from typing import Any, cast
 
 import aiohttp
 import pytest
-from cluster import PATIENCE, PROGRAM, Cluster, until
+from cluster import PATIENCE, PROGRAM, Cluster, child, until
 from fastapi import Depends, FastAPI, Request
 from turns_kit import (
     SUSPENSION,
@@ -1534,14 +1534,8 @@ async def test_a_message_that_kills_servers_backs_off_and_an_operator_skips_it(
     # A death comes as far into its loan as the last only if the machine is not too busy.
     while group.paused.retry_at_ms < 1_000 * (time.time() + 14):
         failures = group.paused.attempts
-        victim = await asyncio.create_subprocess_exec(
-            sys.executable, script, "victim", topic, env=cluster.environment()
-        )
-        try:
+        async with child(sys.executable, script, "victim", topic, env=cluster.environment()) as victim:
             assert await asyncio.wait_for(victim.wait(), PATIENCE) == failures
-        finally:
-            with contextlib.suppress(ProcessLookupError):
-                victim.kill()
         await asyncio.sleep(1)
         group = (await client.inspect("c", topic=topic)).groups["default"]
     await device.sees("poison", status="postponed", until=group.paused.retry_at_ms)

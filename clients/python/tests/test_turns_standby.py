@@ -17,7 +17,8 @@ from collections.abc import AsyncIterator
 from pathlib import Path
 from typing import Any
 
-from cluster import PATIENCE, PROGRAM, Cluster, found_cluster, free_ports, until
+from cluster import PATIENCE, PROGRAM, Cluster, child, found_cluster, free_ports, until
+from proxy import proxy
 from test_turns_export import ends, shown
 from test_turns_feed import is_consumed
 from turns_kit import background
@@ -29,45 +30,14 @@ ONE_WAY = 0.035
 USERS, TURNS = int(os.environ.get("STANDBY_USERS", "20")), int(os.environ.get("STANDBY_TURNS", "15"))
 
 
-async def carry(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
-    """Delays each byte by the same time, as a long line does."""
-    queue = asyncio.Queue[tuple[float, bytes]]()
-
-    async def deliver() -> None:
-        while (item := await queue.get())[1]:
-            await asyncio.sleep(item[0] - time.monotonic())
-            writer.write(item[1])
-
-    delivering = asyncio.create_task(deliver())
-    with contextlib.suppress(OSError):
-        while data := await reader.read(1 << 20):
-            queue.put_nowait((time.monotonic() + ONE_WAY, data))
-    queue.put_nowait((0, b""))
-    await delivering
-    writer.close()
-
-
 @contextlib.asynccontextmanager
 async def distant_node(folder: Path) -> AsyncIterator[str]:
     own, advertised = free_ports(2)
-
-    async def relay(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
-        with contextlib.closing(writer), contextlib.suppress(OSError, asyncio.CancelledError):
-            await asyncio.sleep(2 * ONE_WAY)
-            far_reader, far_writer = await asyncio.open_connection("127.0.0.1", own)
-            await asyncio.gather(carry(reader, far_writer), carry(far_reader, writer))
-
-    address, line = f"127.0.0.1:{advertised}", await asyncio.start_server(relay, "127.0.0.1", advertised)
-    serve = f"serve --listen 127.0.0.1:{own} --advertise {address} --shards 6 --data".split()
-    with (
-        contextlib.closing(line),
-        subprocess.Popen([PROGRAM, *serve, folder], stderr=subprocess.DEVNULL) as node,
-    ):
-        try:
+    async with proxy([f"127.0.0.1:{own}"], advertised, ONE_WAY) as address:
+        serve = f"serve --listen 127.0.0.1:{own} --advertise {address} --shards 6 --data".split()
+        async with child(PROGRAM, *serve, folder, stderr=subprocess.DEVNULL):
             await asyncio.to_thread(found_cluster, address)
             yield address
-        finally:
-            node.kill()
 
 
 async def count_history(turn: Turn) -> AsyncIterator[str]:

@@ -15,7 +15,7 @@ from typing import Any
 
 import aiohttp
 import uvicorn
-from cluster import PATIENCE, Cluster, until
+from cluster import PATIENCE, Cluster, child, until
 from fastapi import FastAPI
 
 import runnel
@@ -66,6 +66,7 @@ async def background() -> AsyncIterator[Spawn]:
     finally:
         for task in tasks:
             task.cancel()
+        await asyncio.gather(*tasks, return_exceptions=True)
         for task in tasks:
             with contextlib.suppress(asyncio.CancelledError):
                 await task
@@ -113,16 +114,10 @@ class Server:
 @contextlib.asynccontextmanager
 async def server(cluster: Cluster, name: str, topic: str) -> AsyncIterator[Server]:
     script = Path(__file__).with_name("turns_server.py")
-    process = await asyncio.create_subprocess_exec(
-        sys.executable, script, name, topic, env=cluster.environment(), stdout=asyncio.subprocess.PIPE
-    )
-    try:
+    environment, pipe = cluster.environment(), asyncio.subprocess.PIPE
+    async with child(sys.executable, script, name, topic, env=environment, stdout=pipe) as process:
         assert process.stdout is not None
         yield Server(process, (await process.stdout.readline()).decode().strip())
-    finally:
-        with contextlib.suppress(ProcessLookupError):
-            process.kill()
-        await process.communicate()
 
 
 def writers_of(text: str) -> list[str]:
