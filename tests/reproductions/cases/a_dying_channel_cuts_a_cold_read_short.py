@@ -39,7 +39,9 @@ async def main():
     read = client.read("c", topic="streams")
     await asyncio.sleep(0.3)
     if not CONTROL:
-        await client.delete("c", topic="streams")
+        # The reader's own deletion would wait for its read.
+        async with runnel.Client(cluster.servers, timeout=30) as deleter:
+            await deleter.delete("c", topic="streams")
     await run("cluster", "erase")
     require(not read.done(), "The read did not wait for the bucket.")
     bucket.failure = None

@@ -1,6 +1,6 @@
 """The machines that a restore has replaced come back, and their timer backs them up to the same archive. The next restore takes that backup.
 
-The restored cluster has other addresses, so the two never meet. The archive's plan says that the old cluster was replaced, yet its backup ends
+The restored cluster has other addresses and is down meanwhile, so the two never meet. The archive's plan says that the old cluster was replaced, yet its backup ends
 with 0. A prune then removes the restored cluster's only backup. With CONTROL=1 the old machines take no backup.
 The promises: an earlier machine "is refused or told what has happened", and "never displaces the restored data" (docs/guarantees.md, 15).
 """
@@ -24,6 +24,8 @@ restore(new)
 new.found()
 new.cli("send", "order", "paid", check=True)
 back_up(new)
+# A restored cluster that runs calls the old machines, which then stop.
+new.kill(*new.ids)
 
 say("The old machines have power again.")
 old.found()
