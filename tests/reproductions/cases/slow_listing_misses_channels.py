@@ -4,8 +4,8 @@ import runnel
 from cluster import Cluster, sh
 from verdict import SCRATCH, judge, require
 
-# With EARLIER=20 no era is forgotten, and the case passes.
-EARLIER, CHANNELS, DAY = int(os.environ.get("EARLIER", 31)), 500, 86_400
+# With RECREATIONS=20 no era is forgotten, and the case passes.
+RECREATIONS, CHANNELS, DAY = int(os.environ.get("RECREATIONS", 31)), 500, 86_400
 SLOW_READS = r"""
 #define _GNU_SOURCE
 #include <dlfcn.h>
@@ -28,7 +28,7 @@ async def main():
     await client.admin.create_topic("chat", groups=[], idle=DAY, history=DAY)
     for _ in range(100):
         await client.send("old", os.urandom(5000))
-    for days in range(2, 2 + EARLIER):
+    for days in range(2, 2 + RECREATIONS):
         await client.admin.set_topic("chat", idle=days * DAY)
     await asyncio.gather(*[reader.inspect("old") for reader in readers])
     await asyncio.sleep(12)
