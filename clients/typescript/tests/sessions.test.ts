@@ -214,7 +214,8 @@ test("unanswered calls and bytes are bounded", async () => {
   using s = await stage({ maxQueuedCalls: 2, maxQueuedBytes: 1 });
   const first = s.client.send("chat", "a");
   await rejects(s.client.send("chat", "b"), { name: "Refused", code: "OVERLOADED" });
-  s.client.inspect("chat");
+  // A later send would wait for a query of its own channel.
+  s.client.inspect("other");
   await rejects(s.client.inspect("chat"), { name: "Refused", code: "OVERLOADED" });
   await s.one.open();
   s.one.send(sent(await s.one.call("send"), 1));
