@@ -123,6 +123,23 @@ import os, runnel.blocking
 with runnel.blocking.Client(os.environ["RUNNEL_SERVERS"].replace("127.0.0.1", "localhost")) as client:
     print(client.send("found-by-name", "a").seq)
 """
+# Two threads that both made the first hub could recurse in its imports, or wait for each other.
+GEVENT_FIRST_HUB_SCRIPT = """
+import gevent.monkey; gevent.monkey.patch_all(select=False)
+from gevent._hub_local import get_hub_if_exists
+import runnel.blocking
+
+assert get_hub_if_exists() is None
+client = runnel.blocking.Client()
+print(int(get_hub_if_exists() is not None))
+client.abort()
+"""
+
+
+def test_gevent_has_its_first_hub_before_the_client_has_a_thread(cluster: Cluster) -> None:
+    command = [sys.executable, "-c", GEVENT_FIRST_HUB_SCRIPT]
+    ran = subprocess.run(command, env=cluster.environment(), capture_output=True, text=True, timeout=PATIENCE)
+    assert (ran.returncode, ran.stdout) == (0, "1\n"), ran.stderr
 
 
 @pytest.mark.parametrize("script", [GEVENT_SOCKET_SCRIPT, GEVENT_LOOKUP_SCRIPT], ids=["token", "lookup"])

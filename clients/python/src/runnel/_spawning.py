@@ -62,6 +62,13 @@ def sender_to_hub(gevent: Any) -> Callable[[Callable[[], object]], None]:
     return _senders[hub]
 
 
+def _start_real_thread(function: Callable[..., None], *arguments: object) -> None:
+    # A process's first hub imports modules, and a thread that waits for an import needs a hub.
+    # So two threads that both make the first one can recurse without end, or wait for each other.
+    patching_gevent().get_hub()
+    unpatched(_thread, "start_new_thread")(function, arguments)
+
+
 class DaemonThread:
     """A real thread that nobody joins. It runs functions in their order, and ends once this object has gone.
 
@@ -71,7 +78,7 @@ class DaemonThread:
     def __init__(self, name: str) -> None:
         self._work: _queue.SimpleQueue[Callable[[], None] | None] = _queue.SimpleQueue()
         if patching_gevent():
-            unpatched(_thread, "start_new_thread")(_run_all, (self._work,))
+            _start_real_thread(_run_all, self._work)
         else:
             threading.Thread(target=_run_all, args=(self._work,), name=name, daemon=True).start()
         weakref.finalize(self, self._work.put, None).atexit = False
@@ -117,7 +124,7 @@ class _ThreadUnderGevent:
     """A real thread that any greenlet of any thread can join, once `run` has been seen to begin."""
 
     def __init__(self, run: Callable[[], None]) -> None:
-        unpatched(_thread, "start_new_thread")(self._run, (run,))
+        _start_real_thread(self._run, run)
 
     def _run(self, run: Callable[[], None]) -> None:
         self._mark = weakref.ref(_Mark())
