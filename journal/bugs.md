@@ -1004,3 +1004,6 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [4519](4519-four-bugs-that-stay-open.md) Four bugs that stay open.
 - [4520](4520-the-judge-did-not-know-an-unfit-disk-s-minute.md) The judge did not know an unfit disk's minute.
 - [4521](4521-the-standby-s-judge-looked-in-the-wrong-order.md) The standby's judge looked in the wrong order.
+- [4900](4900-a-test-s-relay-left-a-socket-open.md) A test's relay left a socket open, which failed CI now and then.
+- [4901](4901-a-test-passed-by-a-race-of-two-timeouts.md) A TypeScript test passed only by a race of two timeouts.
+- [4902](4902-two-threads-made-gevent-s-first-hub.md) Under gevent, a blocking client with a token function could hang or crash at its first call.

@@ -57,7 +57,8 @@ def test_a_disk_that_fills_stops_the_run() -> None:
 
 
 def test_an_open_case_that_passes_is_named_and_fails_a_strict_run(tmp_path: Path) -> None:
-    for name, text in [("expected-failures", "mended\nrare"), ("by-chance", "rare")]:
+    lists = {"expected-failures": "mended\nrare", "expected-failures-nightly": "heavy", "by-chance": "rare"}
+    for name, text in lists.items():
         (tmp_path / f"{name}.txt").write_text(text)
     for name in ("assumptions", "sole-tests"):
         (tmp_path / f"{name}.txt").touch()
@@ -66,9 +67,11 @@ def test_an_open_case_that_passes_is_named_and_fails_a_strict_run(tmp_path: Path
     def run(*arguments: str) -> tuple[int, bool]:
         command = ["python3", str(tmp_path / "suite"), *arguments]
         result = subprocess.run(command, capture_output=True, text=True, check=False)
-        return result.returncode, "lists mended," in result.stdout
+        return result.returncode, "list mended," in result.stdout
 
     assert run("--runner", "true") == (0, True)
     assert run("--runner", "true", "--strict") == (1, True)
     assert run("--runner", "true", "--strict", "rare") == (0, False)
     assert run("--runner", "false", "--strict") == (0, False)
+    assert run("--runner", "false", "--strict", "heavy") == (0, False)
+    assert run("--runner", "true", "--strict", "heavy") == (1, False)

@@ -16,6 +16,8 @@ cluster.cli("send", "chat", "first", check=True)
 time.sleep(12)
 for body in ("a-canary", "last"):
     cluster.cli("send", "chat", body, check=True)
+    # Two other nodes can acknowledge it, and damage to node 1's last write would pass for a torn one.
+    require(cluster.comes_to_rest(), "Node 1 has not caught up.")
 cluster.kill(1)
 if os.environ.get("CONTROL"):
     shutil.rmtree(f"{cluster.data(1)}/index")
