@@ -761,7 +761,8 @@ async def test_only_the_default_name_continues_a_run_that_was_stored_without_one
         return Turn("c", "a", "?", {}, [], 2, "", steps={"run-1": stored})
 
     agent = partial(asking, "refund", [])
-    assert (await anext(ag_ui.run(agent, waiting(), name="default")))["text"] == "Refunded."
+    async with contextlib.aclosing(ag_ui.run(agent, waiting(), name="default")) as parts:
+        assert (await anext(parts))["text"] == "Refunded."
     with pytest.raises(ValueError, match="'default' continues"):
         await anext(ag_ui.run(agent, waiting(), name="refund"))
 
