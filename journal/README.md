@@ -451,3 +451,4 @@ When you add an entry, add one line for it to the list where it belongs.
 - [4697](4697-a-streaming-body-was-no-ordinary-writer.md) A streaming body was no ordinary writer.
 - [4731](4731-an-effect-apart-from-its-outcome.md) With a transform, the AI SDK's adapter stores a call's effect apart from its outcome.
 - [4890](4890-fixes-and-the-faults-of-fixes.md) The open bugs, what was fixed since `38686322`, the faults that the fixes had, and what they cost.
+- [4903](4903-the-nightly-cases-after-the-fixes.md) What the nightly cases showed after the fixes, and a list of their own for those of open bugs.
