@@ -49,6 +49,7 @@ enum News {
     DiskFailed(runnel_store::Error),
     Dialled(Dialled),
     Admitted(Admitted),
+    Piped(std::io::Result<crate::link::Link>),
     Found(Finding),
 }
 
@@ -187,12 +188,15 @@ pub fn run(
     let ((news_sender, news), (result_sender, results)) = (unbounded(), unbounded());
     let (report, report_result) =
         (reporter(&news_sender, &sleeper.mailbox), reporter(&result_sender, &sleeper.mailbox));
-    let [for_acceptor, for_token_checker, for_dials, for_jobs, for_log] = std::array::repeat(report);
+    let [for_acceptor, for_pipes, for_token_checker, for_dials, for_jobs, for_log] =
+        std::array::repeat(report);
     let admit = move |admitted| for_acceptor(News::Admitted(admitted));
     let sockets = config.vitals.sockets();
     let open =
         |credentials| Acceptor::open(listener.try_clone()?, credentials, config.limits, sockets, admit);
     let _acceptor = config.tls.clone().map(open).transpose()?;
+    let admit_pipe = move |link| for_pipes(News::Piped(link));
+    let _gateway = crate::near::serve(listener.local_addr()?, config.tls.clone(), admit_pipe)?;
     let post = |keys| TokenChecker::post(keys, move |finding| for_token_checker(News::Found(finding)));
     let token_checker = config.token_keys.clone().map(post).transpose()?;
     let report_dial = move |dialled| for_dials(News::Dialled(dialled));
@@ -428,6 +432,7 @@ impl Engine<'_, '_> {
                 News::DiskFailed(error) => return Err(error.into()),
                 News::Dialled(dialled) => network.handle_dialled(dialled, broker),
                 News::Admitted(admitted) => network.handle_admitted(admitted, broker),
+                News::Piped(link) => network.receive(link, broker),
                 News::Found(Finding::Verdict(id, verdict)) => network.handle_verdict(id, verdict, broker),
                 News::Found(Finding::Keys(keys)) => broker.handle_keys(&keys),
             }

@@ -24,6 +24,7 @@ mod lobby;
 mod log_queue;
 mod loopback;
 mod membership;
+mod near;
 mod network;
 mod overload;
 mod pace;

@@ -16,6 +16,8 @@ use runnel_tls::Credentials;
 use rustls::ClientConnection;
 use socket2::{Domain, Socket, Type};
 
+use crate::near::Wire;
+
 /// A connection takes a round trip, however slow the link. The system repeats a request that is lost after a second.
 const DIAL_TIMEOUT: Duration = Duration::from_millis(1_900);
 /// The most pieces in one write.
@@ -180,8 +182,12 @@ pub struct Link {
 }
 
 impl Link {
-    pub fn new(stream: TcpStream, mut session: Option<Session>, is_node: bool) -> io::Result<Link> {
+    pub fn new(stream: TcpStream, session: Option<Session>, is_node: bool) -> io::Result<Link> {
         stream.set_nodelay(true)?;
+        Link::on(Wire::Tcp(stream), session, is_node)
+    }
+
+    pub fn on(stream: Wire, mut session: Option<Session>, is_node: bool) -> io::Result<Link> {
         let (has_tls, mut received) = (session.is_some(), BytesMut::new());
         take_in(session.as_deref_mut(), &[], &mut received)?;
         session.iter_mut().for_each(|session| session.set_buffer_limit(Some(SEALED_BYTES)));
@@ -195,6 +201,7 @@ impl Link {
             Ok(0) => Err(ErrorKind::UnexpectedEof.into()),
             Ok(count) => {
                 self.read_bytes += count as u64;
+                self.hung_up |= self.outlet.stream.pipe().is_some_and(runnel_near::Pipe::is_closed);
                 let mut unsent = self.has_tls.then(|| self.outlet.unsent.lock());
                 let session = unsent.as_mut().and_then(|unsent| unsent.session.as_deref_mut());
                 take_in(session, &scratch[..count], &mut self.received)?;
@@ -233,7 +240,7 @@ impl Link {
 
 /// The sending half, which any thread may flush.
 pub struct Outlet {
-    pub stream: TcpStream,
+    pub stream: Wire,
     unsent: Mutex<Unsent>,
 }
 

@@ -2,18 +2,45 @@
 
 use std::io::{self, BufRead, ErrorKind, Read, Write};
 use std::net::ToSocketAddrs;
+use std::sync::Arc;
 
 use bytes::{Bytes, BytesMut};
 use mio::net::TcpStream;
 use mio::{Interest, Registry, Token};
+use runnel_near::{Pipe, Ready};
 use runnel_proto::frame::{self, Caller};
 use runnel_proto::packing;
 use runnel_proto::wire::{Request, request};
 use runnel_tls::Tls;
 use rustls::ClientConnection;
 
+enum Socket {
+    Tcp(TcpStream),
+    Near(Pipe),
+}
+
+impl Socket {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        match self {
+            Socket::Tcp(socket) => socket.read(buffer),
+            Socket::Near(pipe) => (&*pipe).read(buffer),
+        }
+    }
+
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        match self {
+            Socket::Tcp(socket) => socket.write(bytes),
+            Socket::Near(pipe) => (&*pipe).write(bytes),
+        }
+    }
+
+    fn is_closed_pipe(&self) -> bool {
+        matches!(self, Socket::Near(pipe) if pipe.is_closed())
+    }
+}
+
 pub struct Connection {
-    socket: TcpStream,
+    socket: Socket,
     tls: Option<Box<ClientConnection>>,
     requests: frame::Writer,
     /// Bytes that the socket has yet to take. With TLS they are encrypted.
@@ -29,10 +56,24 @@ impl Connection {
         tls: Option<&Tls>,
         registry: &Registry,
         token: Token,
+        agent: usize,
+        ready: &Arc<Ready>,
     ) -> io::Result<Connection> {
-        let mut socket = TcpStream::connect(address.to_socket_addrs()?.next().ok_or(ErrorKind::NotFound)?)?;
-        socket.set_nodelay(true)?;
-        registry.register(&mut socket, token, Interest::READABLE)?;
+        let socket =
+            match runnel_near::connect(Arc::as_ptr(ready).addr() << 16 | agent, address).transpose()? {
+                Some(mut pipe) => {
+                    pipe.is_corked = true;
+                    pipe.report_to(ready, token.0, false);
+                    Socket::Near(pipe)
+                }
+                None => {
+                    let mut socket =
+                        TcpStream::connect(address.to_socket_addrs()?.next().ok_or(ErrorKind::NotFound)?)?;
+                    socket.set_nodelay(true)?;
+                    registry.register(&mut socket, token, Interest::READABLE)?;
+                    Socket::Tcp(socket)
+                }
+            };
         let secure = |tls: &Tls| {
             let (config, name) = tls.towards(address)?;
             let mut tls = ClientConnection::new(config, name).map_err(io::Error::other)?;
@@ -82,7 +123,7 @@ impl Connection {
                 outcome => outcome?,
             };
             self.accept(&scratch[..length])?;
-            if length < scratch.len() {
+            if length < scratch.len() && !self.socket.is_closed_pipe() {
                 return Ok(());
             }
         }

@@ -117,6 +117,7 @@ pub struct Routing {
     cluster: Cluster,
     poll: Poll,
     events: Events,
+    ready_pipes: Arc<runnel_near::Ready>,
     scratch: Vec<u8>,
     /// By agent.
     hellos: Vec<Hello>,
@@ -145,6 +146,7 @@ impl Routing {
         let mut routing = Routing {
             cluster: Cluster::clone(&stage.description),
             poll: Poll::new()?,
+            ready_pipes: Arc::default(),
             events: Events::with_capacity(hellos.len() * stage.description.members.len()),
             scratch: vec![0; READ_BYTES],
             links: vec![],
@@ -224,12 +226,18 @@ impl Routing {
                 self.disconnect(self.links[index].id, now);
             }
         }
+        runnel_near::flush();
     }
 
     /// The links on which something has arrived, each with whether the node has closed it.
     pub fn readable(&mut self) -> Result<Vec<(LinkId, bool)>> {
         self.poll.poll(&mut self.events, Some(Duration::ZERO))?;
-        Ok(self.events.iter().map(|event| (self.links[event.token().0].id, event.is_read_closed())).collect())
+        let sockets =
+            self.events.iter().map(|event| (self.links[event.token().0].id, event.is_read_closed()));
+        let pipes = self.ready_pipes.take().into_iter().map(|index| &self.links[index]);
+        Ok(sockets
+            .chain(pipes.filter(|link| link.connection.is_some()).map(|link| (link.id, false)))
+            .collect())
     }
 
     /// Reads a link's socket. If this returns false, take its frames and then [`Self::disconnect`] it.
@@ -326,8 +334,10 @@ impl Routing {
     fn dial(&mut self, id: LinkId, now: Moment) {
         let (tls, token) = (self.stage.access.tls.as_ref(), Token(self.index(id)));
         let member = self.cluster.member(id.node);
-        let connection =
-            member.and_then(|it| Connection::dial(&it.address, tls, self.poll.registry(), token).ok());
+        let connection = member.and_then(|it| {
+            Connection::dial(&it.address, tls, self.poll.registry(), token, id.agent(), &self.ready_pipes)
+                .ok()
+        });
         let link = self.link(id);
         link.due = now + if connection.is_some() { ANSWER_TIMEOUT } else { REDIAL_AFTER };
         (link.connection, link.awaits_bytes) = (connection, true);

@@ -93,6 +93,7 @@ pub fn set_stage(
         injected: Default::default(),
         progress: Default::default(),
     };
+    runnel_near::set_nodes(stage.description.members.iter().map(|member| member.address.clone()).collect());
     for topic in &stage.description.topics {
         stage.record(|| Event::Topic(topic.into()));
     }

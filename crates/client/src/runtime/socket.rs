@@ -22,7 +22,7 @@ const READ_BYTES: usize = 64 << 10;
 
 /// Runs until the connection fails. The driver aborts it if the machine gives the connection up first.
 pub(super) async fn run(shared: Arc<Shared>, id: ConnectionId, address: String, tls: Option<Tls>) {
-    let cause = match Stream::connect(&address, tls.as_ref()).await {
+    let cause = match Stream::connect_near(Arc::as_ptr(&shared).addr(), &address, tls.as_ref()).await {
         Ok(stream) => {
             let mut socket = Socket {
                 shared: &shared,

@@ -57,9 +57,24 @@ async fn race(mut addresses: Vec<SocketAddr>) -> io::Result<TcpStream> {
 pub(super) enum Stream {
     Plain(TcpStream),
     Tls(Box<TlsStream<TcpStream>>),
+    Near(Box<dyn Duplex>),
 }
 
+pub(super) trait Duplex: AsyncRead + AsyncWrite + Unpin + Send + Sync {}
+
+impl<T: AsyncRead + AsyncWrite + Unpin + Send + Sync> Duplex for T {}
+
 impl Stream {
+    /// Goes through a gateway if the trial in [`runnel_near`] is on.
+    pub async fn connect_near(client: usize, address: &str, tls: Option<&Tls>) -> io::Result<Stream> {
+        let Some(pipe) = runnel_near::connect(client, address).transpose()? else {
+            return Stream::connect(address, tls).await;
+        };
+        let Some(tls) = tls else { return Ok(Stream::Near(Box::new(pipe))) };
+        let (config, name) = tls.towards(address)?;
+        Ok(Stream::Near(Box::new(TlsConnector::from(config).connect(name, pipe).await?)))
+    }
+
     pub async fn connect(address: &str, tls: Option<&Tls>) -> io::Result<Stream> {
         let stream = race(look_up(address).await?).await?;
         stream.set_nodelay(true)?;
@@ -74,6 +89,7 @@ impl AsyncRead for Stream {
     fn poll_read(self: Pin<&mut Self>, context: &mut Context, buffer: &mut ReadBuf) -> Poll<io::Result<()>> {
         match self.get_mut() {
             Stream::Plain(stream) => Pin::new(stream).poll_read(context, buffer),
+            Stream::Near(stream) => Pin::new(stream).poll_read(context, buffer),
             // Frames show whether they are whole, so an end without TLS's notice is an end like any other.
             Stream::Tls(stream) => Pin::new(stream).poll_read(context, buffer).map_err(|error| {
                 if error.kind() == io::ErrorKind::UnexpectedEof { closed_by_node() } else { error }
@@ -86,6 +102,7 @@ impl AsyncWrite for Stream {
     fn poll_write(self: Pin<&mut Self>, context: &mut Context, bytes: &[u8]) -> Poll<io::Result<usize>> {
         match self.get_mut() {
             Stream::Plain(stream) => Pin::new(stream).poll_write(context, bytes),
+            Stream::Near(stream) => Pin::new(stream).poll_write(context, bytes),
             Stream::Tls(stream) => Pin::new(stream).poll_write(context, bytes),
         }
     }
@@ -93,6 +110,7 @@ impl AsyncWrite for Stream {
     fn poll_flush(self: Pin<&mut Self>, context: &mut Context) -> Poll<io::Result<()>> {
         match self.get_mut() {
             Stream::Plain(_) => Poll::Ready(Ok(())),
+            Stream::Near(stream) => Pin::new(stream).poll_flush(context),
             Stream::Tls(stream) => Pin::new(stream).poll_flush(context),
         }
     }
@@ -100,6 +118,7 @@ impl AsyncWrite for Stream {
     fn poll_shutdown(self: Pin<&mut Self>, context: &mut Context) -> Poll<io::Result<()>> {
         match self.get_mut() {
             Stream::Plain(stream) => Pin::new(stream).poll_shutdown(context),
+            Stream::Near(stream) => Pin::new(stream).poll_shutdown(context),
             Stream::Tls(stream) => Pin::new(stream).poll_shutdown(context),
         }
     }

@@ -68,7 +68,7 @@ impl Network {
         self.receive(Link::new(TcpStream::from_std(stream), Some(session), is_node), broker);
     }
 
-    fn receive(&mut self, link: io::Result<Link>, broker: &mut Node) {
+    pub fn receive(&mut self, link: io::Result<Link>, broker: &mut Node) {
         let Ok((from, link)) = link.and_then(|link| Ok((link.outlet.stream.peer_addr()?, link))) else {
             return;
         };

@@ -58,6 +58,7 @@ pub struct Poller {
     /// Has the clients while they are served only once in an interval.
     clients: Poll,
     client_events: Option<Events>,
+    ready_pipes: std::sync::Arc<runnel_near::Ready>,
     pub(super) client_interval: Duration,
     clients_due_at: Instant,
     /// When the present pass over the clients began, and the one before it.
@@ -111,6 +112,7 @@ impl Poller {
             registry: registry.try_clone()?,
             clients: Poll::new()?,
             client_events: None,
+            ready_pipes: Default::default(),
             client_interval: Duration::ZERO,
             clients_due_at: clock.now(),
             pass_began_at: clock.now(),
@@ -155,6 +157,9 @@ impl Poller {
             Token(key),
             Interest::READABLE | Interest::WRITABLE,
         )?;
+        if let Some(pipe) = connection.link.outlet.stream.pipe() {
+            pipe.report_to(&self.ready_pipes, key, !self.has_client_interval());
+        }
         connection.queued = false;
         self.queue(key, connection);
         if connection.rest.is_some() {
@@ -208,6 +213,9 @@ impl Poller {
 
     /// Takes the events of one of its polls.
     pub fn handle_events(&mut self, events: &Events, network: &Network, broker: &mut impl Broker) {
+        if !self.has_client_interval() {
+            self.handle_ready_pipes(network, broker);
+        }
         for event in events {
             let key = event.token().0;
             match event.token() {
@@ -221,6 +229,19 @@ impl Poller {
                     Ok(())
                 }),
             }
+        }
+    }
+
+    fn handle_ready_pipes(&mut self, network: &Network, broker: &mut impl Broker) {
+        for key in self.ready_pipes.take() {
+            self.with(key, network, |poller, connection| {
+                connection.readable = true;
+                if connection.link.outlet.has_room() {
+                    connection.flush(broker, &network.totals)?;
+                }
+                poller.queue(key, connection);
+                Ok(())
+            });
         }
     }
 
@@ -291,6 +312,7 @@ impl Poller {
         let mut events = kept.unwrap_or_else(|| Events::with_capacity(wanted));
         poll(&mut self.clients, &mut events, Duration::ZERO);
         self.handle_events(&events, network, broker);
+        self.handle_ready_pipes(network, broker);
         self.client_events = Some(events);
     }
 
