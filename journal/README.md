@@ -451,3 +451,4 @@ When you add an entry, add one line for it to the list where it belongs.
 - [4697](4697-a-streaming-body-was-no-ordinary-writer.md) A streaming body was no ordinary writer.
 - [4731](4731-an-effect-apart-from-its-outcome.md) With a transform, the AI SDK's adapter stores a call's effect apart from its outcome.
 - [4890](4890-fixes-and-the-faults-of-fixes.md) The open bugs, what was fixed since `38686322`, the faults that the fixes had, and what they cost.
+- [5060](5060-a-client-that-sends-through-a-few-near-nodes.md) A trial of clients that send through a few near nodes.
