@@ -184,3 +184,22 @@ def test_a_change_comes_back_beside_a_reference_to_its_owner() -> None:
     first.value, second.value = Context(first), Context(second)
     changes_of(second).restore([stored(changes_of(first), lambda: first.plain.items.append(1))])
     assert second.plain.items == [1]
+
+
+def test_a_list_that_a_step_has_replaced_is_left_as_it_was() -> None:
+    defaults = ["card"]
+    first, second = {"ways": defaults}, {"ways": defaults}
+    changes_of(second).restore([stored(changes_of(first), lambda: first.update(ways=["cash"]))])
+    assert (second, defaults) == ({"ways": ["cash"]}, ["card"])
+
+
+def test_a_shared_object_s_large_change_hides_no_other() -> None:
+    cache: dict[int, str] = {}
+
+    def change() -> None:
+        cache.update(dict.fromkeys(range(300), 1000 * "x"))
+        first["card"] = "new"
+
+    first, second = {"cache": cache, "card": "old"}, {"cache": cache, "card": "old"}
+    changes_of(second).restore([stored(changes_of(first), change)])
+    assert second["card"] == "new"

@@ -2,170 +2,222 @@
 
 A stored step does not run, so without this a later tool would act on a context that the framework alone would
 never have given it (journal 4641).
+
+A change is made again if the handler makes its object afresh, or if its place has the value that the step
+found. So an object that turns share is never set back. No value tells the two kinds apart, so where that
+matters the handler is called once more, and the objects that both of its contexts have are shared
+(journal 4960).
 """
 
 from __future__ import annotations
 
+import contextlib
 import functools
 import json
-from collections import Counter, deque
+from collections import deque
 from collections.abc import Callable, Iterable, Iterator
-from dataclasses import dataclass
 from typing import Any
 
 from ..turns import Turn
-from . import _values
-from ._records import digest
+from . import _objects, _values
+from ._differences import Json, Snapshot, digest_of
+from ._objects import ABSENT, COLLECTIONS, Path
 
-Json = dict[str, Any]
 
-_ABSENT = object()
-_ATOMS = {type(None), bool, int, float, str}
-# A change to an object that a context has in many places is stored for so many of them, the nearest first.
-_MAX_PLACES = 8
-# A step may have about 1 MiB, most of which is for the tool's result.
-_MAX_BYTES = 224 << 10
+class _Earlier:
+    """The context that the handler gave a run before."""
+
+    def __init__(self, context: Any) -> None:
+        self._context = context
+
+    @functools.cached_property
+    def objects(self) -> dict[int, Any]:
+        return {id(it): it for _, it in _objects.places(self._context)}
 
 
 class Changes:
-    def __init__(self, turn: Turn, context: Any) -> None:
+    """`outer` are those of the run that this one is inside of."""
+
+    def __init__(self, turn: Turn, context: Any, outer: Changes | None = None) -> None:
         self._turn, self._context = turn, context
+        self._application = turn._attempt.application if turn._attempt else ""
+        outer = outer if outer and outer._context is context else None
+        # The outermost run that has this context.
+        self._run: str | None = outer._run if outer else None
+        self._earlier: _Earlier | None = outer._earlier if outer else None
         # For each path, the `order` of the latest step whose change the context has.
         self._applied: dict[str, int] = {}
+
+    async def prepare(self, run: str, *resumed: str) -> None:
+        """Call it before a run begins. It does not return if the handler has to be called once more."""
+        self._run = run
+        if (attempt := self._turn._attempt) is None:
+            return
+        self._earlier = attempt.contexts.get(run)
+        if self._earlier is None:
+            attempt.contexts[run] = own = _Earlier(self._context)
+            if self._is_in_doubt(it for it in stored_results(self._turn) if it.get("run") in (run, *resumed)):
+                # The handler may take its context apart as it cleans up.
+                _ = own.objects
+                await self._turn._call_again(run)
+        attempt.release(run)
+
+    def _is_in_doubt(self, results: Iterable[Json]) -> bool:
+        """Whether a place has neither the value that the first step found, nor what the last one left."""
+        first: dict[tuple[str, ...], Json] = {}
+        last: dict[tuple[str, ...], Json] = {}
+        for result in _in_order(results):
+            for change in result["changes"]:
+                keys = tuple(map(json.dumps, change["path"]))
+                # A place inside a value that a step has set is the attempt's own.
+                if not any(keys[:length] in first for length in range(len(keys))):
+                    last[keys] = change
+                    first.setdefault(keys, change)
+        for keys, change in first.items():
+            with contextlib.suppress(_values.Unstorable):
+                *owners, current = _objects.along(self._context, _decoded(change["path"]))
+                if not (_is_as_found(owners, current, change) or _is_result(current, last[keys])):
+                    return True
+        return False
 
     def watch(self) -> Callable[[], Json]:
         """Call it when a step begins, and its result when that ends. That gives fields for the step's result.
 
         They have `lost` if a change can't be stored.
         """
-        before = _snapshot(self._context)
+        before = Snapshot(self._context, self._application)
 
         def end() -> Json:
             # Steps that run side by side are stored in the order of their ends.
             order = len(self._turn.steps) + len(self._turn._storing)
-            changes = [*_differences(before, _snapshot(self._context))]
-            if len(json.dumps(changes)) > _MAX_BYTES:
-                changes = [_as_lost(changes[0], "the step's changes are too large to be stored")]
+            changes = before.changes()
             self._applied |= {json.dumps(it["path"]): order for it in changes}
             lost = {"lost": True} if any("lost" in it for it in changes) else {}
-            return {"changes": changes, "order": order} | lost if changes else {}
+            return {"changes": changes, "order": order, "run": self._run} | lost if changes else {}
 
         return end
 
     def restore(self, results: Iterable[Json]) -> None:
         """Takes stored results of steps. It does not matter how often it is given one."""
-        for result in sorted(results, key=lambda it: it.get("order", 0)):
-            for change in result.get("changes", []):
-                if self._applied.get(path := json.dumps(change["path"]), -1) < result["order"]:
-                    self._apply(change, is_first=path not in self._applied, order=result["order"])
+        for result in _in_order(results):
+            links = []
+            for change in result["changes"]:
+                path = json.dumps(change["path"])
+                if self._applied.get(path, -1) < result["order"] and self._apply(
+                    change, path in self._applied
+                ):
+                    self._applied[path] = result["order"]
+                    links += change.get("links", [])
+            for path, source in links:
+                self._link(_decoded(path), _decoded(source))
 
-    def _apply(self, change: Json, is_first: bool, order: int) -> None:
-        path = [*map(_values.decode, change["path"])]
-        owner, current = None, self._context
-        for key in path:
-            if (members := _members_of(current)) is None:
-                raise _values.Unstorable(f"the run's context has no place for a stored change of {path}")
-            owner, current = current, members.get(key, _ABSENT)
-        if is_first and change["before"] != _digest(current):
-            # The step found another value. Turns may share this one, which then has their changes.
-            return
+    def _apply(self, change: Json, is_own: bool) -> bool:
+        path = _decoded(change["path"])
+        *owners, current = _objects.along(self._context, path)
+        if not (is_own or _is_as_found(owners, current, change)):
+            changed = (
+                owners
+                if "rebinds" in change
+                else [*owners, current, *(current if type(current) is tuple else ())]
+            )
+            if self._earlier is None or self._shares(changed):
+                return False
+        if not _has_place(owners):
+            raise _values.Unstorable(f"the run's context has no place for a stored change of {path}")
         if "lost" in change:
             place = ".".join(map(str, path)) or "it"
             raise _values.Unstorable(f"the run lacks its context: {place} has changed, and {change['lost']}")
-        self._applied[json.dumps(change["path"])] = order
-        value = _values.decode(change["value"]) if "value" in change else _ABSENT
-        if type(current) is type(value) is list:
-            current[:] = value
-        elif type(current) is type(value) is deque and current.maxlen == value.maxlen:
-            current.clear()
-            current.extend(value)
-        elif type(current) is type(value) is set:
-            current.intersection_update(value)
-            current.update(value)
-        elif value is not _ABSENT:
-            (owner.__setitem__ if isinstance(owner, dict) else _setter_of(owner))(path[-1], value)
-        elif current is not _ABSENT:
-            owner.pop(path[-1]) if isinstance(owner, dict) else object.__delattr__(owner, path[-1])
+        value: Any = _values.decode(change["value"]) if "value" in change else ABSENT
+        is_alike = type(current) is type(value) and (
+            type(value) is not deque or current.maxlen == value.maxlen
+        )
+        if is_alike and type(value) in COLLECTIONS and "rebinds" not in change:
+            self._keep_elements(current, value, change.get("kept", []))
+            _objects.refill(current, value)
+        else:
+            _objects.put(self._context, path, value)
+        return True
+
+    def _shares(self, objects: Iterable[Any]) -> bool:
+        return self._earlier is not None and any(id(it) in self._earlier.objects for it in objects)
+
+    def _keep_elements(self, current: Any, copies: Any, kept: list[int | None]) -> None:
+        """No copy takes the place of an object that has its data already, or that turns share."""
+        if kept and (kept[0], len(kept) - 1) == (len(current), len(copies)):
+            for index, former in enumerate(kept[1:]):
+                if former is not None:
+                    element = current[max(former, ~former)]
+                    if self._shares([element]) or (former >= 0 and _is_equal(element, copies[index])):
+                        copies[index] = element
+
+    def _link(self, path: Path, source: Path) -> None:
+        copy, (*owners, original) = (
+            _objects.along(self._context, path)[-1],
+            _objects.along(self._context, source),
+        )
+        # A list may have another order in this attempt, so only equal data shows that an index is right.
+        is_named = not any(isinstance(it, list | deque) for it in owners)
+        is_alike = _objects.is_mutable(copy) and type(copy) is type(original)
+        if is_alike and (is_named or _is_equal(copy, original)):
+            _objects.put(self._context, path, original)
+
+    def has_applied(self, result: Json) -> bool:
+        return any(
+            self._applied.get(json.dumps(it["path"]), -1) >= result["order"] for it in result["changes"]
+        )
+
+    def keep(self, results: Iterable[Json]) -> Callable[[], None]:
+        """Gives a function that undoes later changes in the places that these steps have changed."""
+        paths = {json.dumps(it["path"]): it["path"] for result in results for it in result["changes"]}
+        undoings = [_objects.keep(self._context, _decoded(it)) for it in paths.values()]
+
+        def undo() -> None:
+            for each in undoings:
+                each()
+
+        return undo
 
 
-@dataclass(slots=True)
-class _Snapshot:
-    value: Any
-    # A dict's or an object's members, of which an atom is its own snapshot. Any other value has a digest.
-    members: dict[Any, Any] | None
-    digest: str | None
+def stored_results(turn: Turn) -> Iterator[Json]:
+    """Those of the adapters' steps that have changed a context."""
+    for name, result in turn.steps.items():
+        is_ours = name.startswith(("tool-", "verdict-", "shown-")) and isinstance(result, dict)
+        if is_ours and type(result.get("order")) is int and isinstance(result.get("changes"), list):
+            yield result
 
 
-def _snapshot(context: Any) -> _Snapshot:
-    """Reads each object once, however many others refer to it."""
-    made: dict[int, _Snapshot] = {}
-    due: list[dict[Any, Any]] = []
-
-    def of(value: Any) -> _Snapshot:
-        if id(value) not in made:
-            members = _members_of(value)
-            is_data = value is context or isinstance(value, dict) or _values.is_record(value)
-            if members is None or not (is_data or _values.fingerprint(value)[0] == "object"):
-                made[id(value)] = _Snapshot(value, None, _digest(value))
-            else:
-                # Another thread may be changing the original.
-                due.append(dict(members))
-                made[id(value)] = _Snapshot(value, due[-1], None)
-        return made[id(value)]
-
-    root = of(context)
-    while due:
-        members = due.pop()
-        members.update({key: of(it) for key, it in members.items() if type(it) not in _ATOMS})
-    return root
+def without_lost(result: Json) -> Json:
+    changes = [it for it in result.get("changes", []) if "lost" not in it]
+    return (
+        {name: it for name, it in result.items() if name != "lost"} | {"changes": changes} if changes else {}
+    )
 
 
-def _differences(first: _Snapshot, last: _Snapshot) -> Iterator[Json]:
-    # Each has two snapshots, their path, and the objects along that.
-    due: deque[tuple[_Snapshot, _Snapshot, list[Any], list[Any]]] = deque([(first, last, [], [])])
-    visits: Counter[int] = Counter()
-    while due:
-        before, after, path, owners = due.popleft()
-        if before.value is not after.value or before.members is None or after.members is None:
-            if before.digest != after.digest or after.digest is None:
-                yield from _change(before, after, owners[-1] if owners else None, path)
-        elif visits[id(after)] < _MAX_PLACES and not any(it is after.value for it in owners):
-            visits[id(after)] += 1
-            for key in before.members | after.members:
-                pair = before.members.get(key, _ABSENT), after.members.get(key, _ABSENT)
-                if pair[0] is not pair[1]:
-                    old, new = (
-                        it if type(it) is _Snapshot else _Snapshot(it, None, _digest(it)) for it in pair
-                    )
-                    due.append((old, new, [*path, key], [*owners, after.value]))
+def _in_order(results: Iterable[Json]) -> list[Json]:
+    return sorted((it for it in results if "changes" in it), key=lambda it: it["order"])
 
 
-def _change(before: _Snapshot, after: _Snapshot, owner: Any, path: list[Any]) -> Iterator[Json]:
-    change: Json = {"path": [], "before": before.digest or _digest(before.value)}
-    try:
-        change["path"] = [*map(_values.encode, path)]
-        yield change if after.value is _ABSENT else change | {"value": _values.encode(after.value)}
-    except _values.Unstorable as error:
-        is_new_attribute = before.value is _ABSENT and not isinstance(owner, dict)
-        # A replay makes a cached property again when it needs that.
-        if not (
-            is_new_attribute and isinstance(getattr(type(owner), path[-1], None), functools.cached_property)
-        ):
-            yield _as_lost(change, str(error))
+def _has_place(owners: list[Any]) -> bool:
+    return not owners or _objects.members_of(owners[-1]) is not None
 
 
-def _as_lost(change: Json, why: str) -> Json:
-    return {name: it for name, it in change.items() if name != "value"} | {"lost": why}
+def _is_as_found(owners: list[Any], current: Any, change: Json) -> bool:
+    return _has_place(owners) and change.get("before") == digest_of(current)
 
 
-def _members_of(value: Any) -> dict[Any, Any] | None:
-    return value if isinstance(value, dict) else _values.attributes_of(value)
+def _is_result(current: Any, change: Json) -> bool:
+    if "lost" in change or "value" not in change or current is ABSENT:
+        return current is ABSENT and not change.keys() & {"lost", "value"}
+    with contextlib.suppress(_values.Unstorable):
+        return "links" not in change and json.dumps(_values.encode(current)) == json.dumps(change["value"])
+    return False
 
 
-def _setter_of(owner: Any) -> Callable[[str, Any], None]:
-    """The attribute has passed the class's own checks when the step set it."""
-    return lambda name, value: object.__setattr__(owner, name, value)
+def _is_equal(one: Any, other: Any) -> bool:
+    with contextlib.suppress(_values.Unstorable):
+        return json.dumps(_values.encode(one)) == json.dumps(_values.encode(other))
+    return False
 
 
-def _digest(value: Any) -> str:
-    return "absent" if value is _ABSENT else digest(json.dumps(_values.fingerprint(value)))
+def _decoded(path: list[Any]) -> Path:
+    return [*map(_values.decode, path)]

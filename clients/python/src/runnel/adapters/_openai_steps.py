@@ -52,6 +52,7 @@ from . import _openai_responses as responses
 from ._changes import Changes
 from ._json import as_json
 from ._openai_history import Json
+from ._openai_hooks import HookCalls
 from ._openai_inner_runs import Caller, current_caller, stand_in, unstepped
 from ._openai_outcomes import error_outcome, is_outcome, outcome_of, replayed
 from ._rate_limits import is_limit
@@ -67,7 +68,9 @@ class Steps:
     """Makes stand-ins for the SDK's objects in one run. The names of their steps have `prefix`."""
 
     def __init__(self, turn: Turn, prefix: str, context: Any, outer: Steps | None = None) -> None:
-        self._turn, self._prefix, self._changes = turn, prefix, Changes(turn, context)
+        self._turn, self._prefix = turn, prefix
+        self._changes: Changes = Changes(turn, context, outer._changes if outer else None)
+        self.hook_calls = HookCalls(turn, prefix, self._changes)
         self._context = context
         # The steps that were stored before this run began.
         self._earlier = set(turn.steps)
@@ -95,6 +98,9 @@ class Steps:
         self.is_output_edited = False
         # What a tool has raised to end the attempt.
         self.ending: Exception | None = None
+
+    async def prepare(self) -> None:
+        await self._changes.prepare(self._prefix)
 
     @property
     def is_output_in_doubt(self) -> bool:
@@ -141,7 +147,7 @@ class Steps:
         """A step of the application's code, whose result also has its changes to the context."""
 
         async def call() -> Json:
-            changes = self._changes.watch()
+            changes = self.hook_calls.watch()
             outside = current_caller.set(caller := Caller(self, name, is_agent, asyncio.get_running_loop()))
             try:
                 return await function() | changes()
@@ -196,6 +202,7 @@ class Steps:
                 model=self._model(agent.model),
                 handoffs=[*map(self._handoff, agent.handoffs)],
                 get_all_tools=get_all_tools,
+                hooks=None if agent.hooks is None else self.hook_calls.wrap(agent.hooks),
                 _unstepped=agent,
                 _is_outermost=not self._is_inner,
                 **self._guardrails_of(agent),
@@ -468,6 +475,7 @@ class Steps:
 
     def _note(self, response: Json) -> None:
         self._responses += 1
+        self.hook_calls.note_response()
         self._calls.update(item.get("call_id") or item.get("id") for item in response["output"])
         self._media.clear()
 

@@ -36,7 +36,7 @@ from pydantic_ai.models.wrapper import WrapperModel
 
 from ..turns import Turn
 from . import _parts, _values
-from ._changes import Changes
+from ._changes import Changes, without_lost
 from ._json import as_json
 from ._records import digest
 from ._step_log import StepLog
@@ -48,6 +48,9 @@ _MAX_BYTES = 768 << 10
 # The errors whose message the model is given.
 _REFUSALS: dict[str, Any] = {"retry": ModelRetry, "failed": ToolFailed}
 _REFUSAL_ERRORS = (ModelRetry, ToolFailed, ToolRetryError, ToolFailedError)
+# The errors that end a run until it is given a reply.
+_QUESTIONS: dict[str, Any] = {"approval": ApprovalRequired, "deferred": CallDeferred}
+_REPEATS = {"repeats": True}
 # The hooks that can reject or rewrite what a model has written.
 _JUDGING_HOOKS = (
     *("after_model_request", "wrap_model_request", "after_run", "wrap_run"),
@@ -94,7 +97,7 @@ class Steps(AbstractCapability[Any]):
         self._stored_steps = set(turn.steps)
         self._has_asked = False
         self._calls: Counter[str] = Counter()
-        self._changes = Changes(turn, None)
+        self._changes: Changes = Changes(turn, None)
         # Whether a validator or a hook may reject or rewrite a response.
         self.has_judges = False
         # Whether a replay would run a tool again.
@@ -117,7 +120,10 @@ class Steps(AbstractCapability[Any]):
             ctx.root_capability.apply(capabilities.append)
         judges = (it for it in capabilities if not isinstance(it, Steps) and _is_judge(it))
         self.has_judges = bool(getattr(ctx.agent, "_output_validators", None) or any(judges))
-        self.deps, self._changes = ctx.deps, Changes(self._turn, ctx.deps)
+        outer = self._outer.steps._changes if self._outer else None
+        self.deps, self._changes = ctx.deps, Changes(self._turn, ctx.deps, outer)
+        if self._outer is None:
+            await self._changes.prepare(*map(_prefix_of, (self._name, *self._earlier)))
         if prefixes := tuple(f"tool-{_prefix_of(it)}" for it in self._earlier):
             self._changes.restore(it for name, it in self._turn.steps.items() if name.startswith(prefixes))
         with self._calling(self._name):
@@ -150,15 +156,19 @@ class Steps(AbstractCapability[Any]):
                     live.append(error)
                     refusal: Any = error if isinstance(error, ModelRetry | ToolFailed) else error.__cause__
                     outcome = {it: refusal.message for it, kind in _REFUSALS.items() if type(refusal) is kind}
-                except (ApprovalRequired, CallDeferred):
-                    raise
+                except (ApprovalRequired, CallDeferred) as question:
+                    # The tool runs again after the reply, and opens then what can't be stored.
+                    if not (asked := without_lost(changes())):
+                        raise
+                    live.append(question)
+                    return asked | (_REPEATS if caller.has_spoken else _question_of(question))
                 except Exception:
                     self._root.would_repeat_tools = True
                     raise
             changed = changes()
             # A capability's own tool changes the run's state.
             if not outcome or caller.has_spoken or "lost" in changed or tool_def.capability_id:
-                return changed | {"repeats": True}
+                return changed | _REPEATS
             return changed | outcome
 
         self._restore_calls_of(ctx)
@@ -167,13 +177,16 @@ class Steps(AbstractCapability[Any]):
         if not live and "repeats" not in stored:
             with contextlib.suppress(_values.Unstorable):
                 refusals = [kind(stored[it]) for it, kind in _REFUSALS.items() if it in stored]
+                refusals += [
+                    kind(_values.decode(stored[it])) for it, kind in _QUESTIONS.items() if it in stored
+                ]
                 live += refusals or [_values.decode(stored["value"])]
                 # The run's limits count it as they did.
                 ctx.usage.tool_calls += not refusals
         if not live:
             with self._calling(name):
                 return await handler(args)
-        if isinstance(live[0], _REFUSAL_ERRORS):
+        if isinstance(live[0], (*_REFUSAL_ERRORS, ApprovalRequired, CallDeferred)):
             raise live[0]
         return live[0]
 
@@ -259,6 +272,12 @@ def _outcome_of(value: Any) -> Json:
         if len(json.dumps(outcome := {"value": _values.encode(value)})) <= _MAX_BYTES:
             return outcome
     return {}
+
+
+def _question_of(error: ApprovalRequired | CallDeferred) -> Json:
+    outcome = _outcome_of(error.metadata)
+    stored = {it: outcome["value"] for it, kind in _QUESTIONS.items() if outcome and type(error) is kind}
+    return stored or _REPEATS
 
 
 def _is_judge(capability: AbstractCapability[Any]) -> bool:

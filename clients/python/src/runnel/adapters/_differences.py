@@ -1,0 +1,241 @@
+"""Says as JSON how an application's context differs from what it was.
+
+A change has a `path`, and a `value` unless that was deleted, or else says why it is `lost`. `before` is a
+digest of what was there. It `rebinds` unless the same collection has been changed. Each of its `links` has a
+path inside the value, and another path that leads to the same object. A list's `kept` has its former length,
+and then each object's former index, which is inverted if another object has been put inside it.
+"""
+
+from __future__ import annotations
+
+import contextlib
+import dataclasses
+import itertools
+import json
+from collections import deque
+from collections.abc import Iterator
+from dataclasses import dataclass, field
+from typing import Any
+
+from . import _objects, _values
+from ._objects import ABSENT, ATOMS, COLLECTIONS, Path
+from ._records import digest
+
+Json = dict[str, Any]
+
+# A step may have about 1 MiB, most of which is for the tool's result.
+_MAX_BYTES = 224 << 10
+
+
+@dataclass(slots=True)
+class _Node:
+    value: Any
+    # A dict's or an object's members, of which an atom is its own node. Any other value has a digest.
+    members: dict[Any, Any] | None
+    digest: str | None
+    # Whether it is an ordinary object of the application's that holds a resource, such as a lock.
+    is_holder: bool = False
+    # A list's own elements, and all objects in a collection. Equal ones may have taken their places.
+    elements: tuple[Any, ...] = ()
+    objects: tuple[Any, ...] = ()
+
+
+@dataclass(slots=True)
+class _Pair:
+    before: _Node
+    after: _Node
+    path: Path
+    # The objects along the path, and the id of the outermost holder among them.
+    owners: list[Any] = field(default_factory=list)
+    holder: int | None = None
+
+
+class Snapshot:
+    """Reads each object once, however many others refer to it. `application` is the handler's package."""
+
+    def __init__(self, context: Any, application: str) -> None:
+        self._context, self._application = context, application
+        self._made: dict[int, _Node] = {}
+        self._due: list[dict[Any, Any]] = []
+        # The holders inside collections, whose digests have only their identities.
+        self._listed: dict[int, _Node] = {}
+        self._root = self._node_of(context)
+        while self._due:
+            members = self._due.pop()
+            members.update({key: self._node_of(it) for key, it in members.items() if type(it) not in ATOMS})
+
+    def _node_of(self, value: Any) -> _Node:
+        if id(value) not in self._made:
+            members, resources, seen = _objects.members_of(value), list[Any](), dict[int, Any]()
+            is_data = members is not None and (
+                value is self._context or isinstance(value, dict) or _values.is_record(value)
+            )
+            tree = None if is_data else _values.fingerprint(value, resources.append, seen)
+            if members is not None and (tree is None or tree[0] == "object" or self._is_ours(value)):
+                # Another thread may be changing the original.
+                self._due.append(dict(members))
+                self._made[id(value)] = _Node(value, self._due[-1], None, bool(tree and tree[0] != "object"))
+            else:
+                elements = tuple(value) if isinstance(value, list | deque) else ()
+                objects = tuple(it for _, it in seen.values() if not isinstance(it, tuple | frozenset))
+                self._made[id(value)] = _Node(value, None, digest(json.dumps(tree)), False, elements, objects)
+                nodes = (self._node_of(it) for it in resources if self._is_ours(it))
+                self._listed |= {id(it.value): it for it in nodes if it.is_holder}
+        return self._made[id(value)]
+
+    def _is_ours(self, value: Any) -> bool:
+        is_object = _values.attributes_of(value) is not None
+        return is_object and not _objects.is_of_library(type(value), self._application)
+
+    def changes(self) -> list[Json]:
+        """Those since this snapshot was made."""
+        last = Snapshot(self._context, self._application)
+        pairs = [*_differing(_Pair(self._root, last._root, []))]
+        for key in self._listed.keys() & last._listed.keys():
+            if any(_differing(pair := _Pair(self._listed[key], last._listed[key], []))):
+                paths = (path for path, it in _objects.places(self._context, last._enters) if id(it) == key)
+                if path := next(paths, None):
+                    pairs += _differing(dataclasses.replace(pair, path=path))
+        changes = _without_resources([(it, _change(it)) for it in pairs])
+        last._link([(pair, it) for pair, it in changes if "value" in it])
+        return _within_limit([it for _, it in changes])
+
+    def _enters(self, value: Any) -> bool:
+        node = self._made.get(id(value))
+        return node is None or node.members is not None or isinstance(value, list | tuple | deque)
+
+    def _link(self, changes: list[tuple[_Pair, Json]]) -> None:
+        """A value is stored as a tree, so an object that it has in common with another place needs a link."""
+        if not any(any(_objects.places(pair.after.value)) for pair, _ in changes):
+            return
+        refilled = {id(pair.after.value) for pair, _ in changes if _is_refill(pair)}
+        replaced = {(id(pair.owners[-1]), pair.path[-1]) for pair, _ in changes if not _is_refill(pair)}
+        # For each object, a path on which a replay finds it without the help of a link.
+        sources: dict[int, Path] = {}
+        due: deque[tuple[Path, Any]] = deque([([], self._context)])
+        while due:
+            path, value = due.popleft()
+            if (
+                sources.setdefault(id(value), path) is path
+                and id(value) not in refilled
+                and self._enters(value)
+            ):
+                due += (it for it in _below(path, value) if (id(value), it[0][-1]) not in replaced)
+        for pair, change in changes:
+            due += (
+                _below(pair.path, pair.after.value) if _is_refill(pair) else [(pair.path, pair.after.value)]
+            )
+            while due:
+                path, value = due.popleft()
+                if not _objects.is_mutable(value) or sources.setdefault(id(value), path) is path:
+                    due += _below(path, value)
+                else:
+                    with contextlib.suppress(_values.Unstorable):
+                        link = [_encoded(path), _encoded(sources[id(value)])]
+                        change.setdefault("links", []).append(link)
+
+
+def _below(path: Path, value: Any) -> list[tuple[Path, Any]]:
+    return [([*path, key], it) for key, it in _objects.children_of(value).items() if type(it) not in ATOMS]
+
+
+def _is_refill(pair: _Pair) -> bool:
+    return pair.before.value is pair.after.value and (
+        isinstance(pair.after.value, COLLECTIONS) or not pair.path
+    )
+
+
+def _differing(first: _Pair) -> Iterator[_Pair]:
+    """Gives an object's changes once, at the nearest of its places."""
+    due, visited = deque([first]), set[int]()
+    while due:
+        before, after = (pair := due.popleft()).before, pair.after
+        if before.value is after.value and not isinstance(after.value, tuple):
+            if id(after) in visited:
+                continue
+            visited.add(id(after))
+        if before.value is not after.value or before.members is None or after.members is None:
+            has_same_objects = [*map(id, before.objects)] == [*map(id, after.objects)]
+            if before.digest != after.digest or after.digest is None or not has_same_objects:
+                yield pair
+        else:
+            holder = pair.holder or (id(after.value) if before.is_holder else None)
+            for key in before.members | after.members:
+                values = before.members.get(key, ABSENT), after.members.get(key, ABSENT)
+                if values[0] is not values[1]:
+                    old, new = (it if type(it) is _Node else _Node(it, None, digest_of(it)) for it in values)
+                    due.append(_Pair(old, new, [*pair.path, key], [*pair.owners, after.value], holder))
+
+
+def _change(pair: _Pair) -> Json:
+    before, after = pair.before, pair.after
+    change: Json = {"path": []}
+    # A holder that turns share, such as a pool, may have the same count by chance, and must not be set.
+    if pair.holder is None:
+        change["before"] = before.digest or digest_of(before.value)
+    if before.value is not after.value:
+        change["rebinds"] = True
+    elif any(type(it) not in ATOMS for it in before.elements):
+        change["kept"] = [len(before.elements), *_former_indexes(before, after)]
+    try:
+        change["path"] = _encoded(pair.path)
+        return change if after.value is ABSENT else change | {"value": _values.encode(after.value)}
+    except _values.Unstorable as error:
+        return change | {"lost": str(error)}
+
+
+def _former_indexes(before: _Node, after: _Node) -> Iterator[int | None]:
+    indexes = {id(it): at for at, it in enumerate(before.elements) if type(it) not in ATOMS}
+    earlier = {*map(id, before.objects)}
+    for element in after.elements:
+        at = indexes.get(id(element))
+        has_news = at is not None and any(id(it) not in earlier for _, it in _objects.places(element))
+        yield ~at if at is not None and has_news else at
+
+
+def _without_resources(changes: list[tuple[_Pair, Json]]) -> list[tuple[_Pair, Json]]:
+    """Leaves out what an object opens again by itself, and a holder's changes if none of them is data."""
+    opened = {
+        (*pair.path[:-1], name)
+        for pair, change in changes
+        if "lost" in change and pair.owners
+        for name in _objects.opened_with(pair.owners[-1], pair.path[-1])
+    }
+    changes = [(pair, it) for pair, it in changes if tuple(pair.path) not in opened]
+    # An equal collection of the same resources has taken another's place.
+    changes = [(pair, it) for pair, it in changes if "lost" not in it or not _has_same_data(pair)]
+    with_data = {None, *(pair.holder for pair, it in changes if "lost" not in it)}
+    return [(pair, it) for pair, it in changes if pair.holder in with_data]
+
+
+def _has_same_data(pair: _Pair) -> bool:
+    return pair.after.digest is not None and pair.before.digest == pair.after.digest
+
+
+def _within_limit(changes: list[Json]) -> list[Json]:
+    """The members of the context whose changes are largest count as lost. Turns may share those."""
+    if len(json.dumps(changes)) <= _MAX_BYTES:
+        return changes
+    groups: dict[str, list[Json]] = {}
+    for change in changes:
+        groups.setdefault(json.dumps(change["path"][:1]), []).append(change)
+    kept, room = list[Json](), _MAX_BYTES
+    for group in sorted(groups.values(), key=lambda it: len(json.dumps(it))):
+        room -= len(json.dumps(group))
+        kept += group if room >= 0 else [_as_too_large(group)]
+    return kept if len(json.dumps(kept)) <= _MAX_BYTES + 4096 else [_as_too_large(changes)]
+
+
+def _as_too_large(changes: list[Json]) -> Json:
+    columns = zip(*(it["path"] for it in changes), strict=False)
+    path = [keys[0] for keys in itertools.takewhile(lambda keys: keys.count(keys[0]) == len(keys), columns)]
+    own = {name: it for name, it in changes[0].items() if len(changes) == 1 and name in ("before", "rebinds")}
+    return own | {"path": path, "lost": "the step's changes are too large to be stored"}
+
+
+def _encoded(path: Path) -> list[Any]:
+    return [*map(_values.encode, path)]
+
+
+def digest_of(value: Any) -> str:
+    return "absent" if value is ABSENT else digest(json.dumps(_values.fingerprint(value)))
