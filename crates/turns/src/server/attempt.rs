@@ -4,7 +4,7 @@ use std::pin::pin;
 use std::time::Duration;
 
 use futures_channel::oneshot;
-use futures_util::future::try_join;
+use futures_util::future::{OptionFuture, join, try_join};
 use futures_util::{FutureExt, TryFutureExt};
 use runnel_client_core::{Channel, Outcome};
 use runnel_proto::wire::append::Mode;
@@ -19,13 +19,13 @@ use crate::gaps::Since;
 use crate::io::{Event, outgoing, private, race, refused, unless};
 use crate::json::Object;
 use crate::patience::Patience;
-use crate::transcript::Turn;
+use crate::transcript::{Status, Turn};
 use crate::watched::{Watched, lock};
 
 /// How long an attempt's `end`, and so the next turn, waits for a cancelled handler to clean up.
 pub(super) const CLEANUP: Duration = Duration::from_secs(1);
 /// How long an attempt that is abandoned tries to store its usage.
-const LAST_WORD: Duration = Duration::from_secs(2);
+pub(super) const LAST_WORD: Duration = Duration::from_secs(2);
 /// How long an attempt's steps wait for archived ids, which may be in a bucket that fails.
 const LOOK_UP: Duration = Duration::from_secs(2);
 
@@ -42,7 +42,7 @@ impl Handler<'_> {
     fn cancel(&mut self) {
         let is_done = self.draft.with(|draft| {
             // If there is no ending yet, the loan is lost, and this one is never recorded.
-            draft.ending.get_or_insert(Ending::halted(crate::transcript::Status::Stopped));
+            draft.ending.get_or_insert(Ending::halted(Status::Stopped));
             draft.steps.clear();
             draft.is_handler_done
         });
@@ -83,16 +83,46 @@ impl Worker<'_> {
     /// Winds up a handler whose attempt gets no `end`, and stores its usage. Readers take that unless a later attempt has started.
     pub(super) async fn abandon_attempt(&mut self) {
         let Some(mut handler) = self.handler.take() else { return };
-        handler.wind_up().await;
-        let Some(record) = handler.draft.with(|draft| draft.usage_record()) else { return };
+        let (io, draft) = (&self.server.topic.io, handler.draft.clone());
+        // A lost loan may be lent again at once, as after a short suspension.
+        let is_urgent = self.loan.is_lost() && !draft.with(|draft| draft.is_handler_done);
+        let notice = is_urgent.then(|| io.within(CLEANUP, self.announce_cleanup(&draft)));
+        let (notice, ()) = join(OptionFuture::from(notice), handler.wind_up()).await;
+        let is_awaited = matches!(notice, Some(Some(Ok(true))));
+        if is_awaited || draft.with(|draft| draft.has_added_usage()) {
+            _ = self.store_usage(draft.with(|draft| draft.usage_record()), None).await;
+        }
+    }
+
+    /// Asks the next worker to wait for this attempt's last usage. Gives false if it is too late for that.
+    async fn announce_cleanup(&mut self, draft: &Watched<Draft>) -> Outcome<bool> {
+        loop {
+            let transcript = &self.conversation.transcript;
+            let is_running = transcript.current().is_some_and(|turn| turn.status == Status::Running);
+            if !is_running || transcript.summary.epoch != self.token() {
+                return Ok(false);
+            }
+            let (record, last) = (draft.with(|it| it.usage_record()).with("more", true), transcript.position);
+            if unless(&[Code::WrongPosition], self.store_usage(record, Some(last)).await)?.is_some() {
+                return Ok(true);
+            }
+            self.conversation.catch_up().await?;
+            if self.conversation.transcript.position == last {
+                return Ok(false);
+            }
+        }
+    }
+
+    async fn store_usage(&self, record: Object, expected_last: Option<Position>) -> Outcome<()> {
         let (io, messages) = (&self.server.topic.io, vec![outgoing(record.with("epoch", self.token()))]);
         let append = Append {
             mode: Mode::Existing.into(),
             messages,
             expected_life: self.committed.life,
+            expected_last,
             ..Append::default()
         };
-        _ = io.ending_by(io.now() + LAST_WORD).append(self.conversation.channel(), append).await;
+        io.ending_by(io.now() + LAST_WORD).append(self.conversation.channel(), append).await.map(drop)
     }
 
     /// Runs the handler for a turn whose `start` is stored, and records its `end`.

@@ -278,7 +278,7 @@ impl Draft {
                     self.add_usage(usage)?;
                 }
                 // The step never runs again, so its usage waits for the output's next record only if it does not fit.
-                let with_usage = (self.usage_version > 0).then(|| self.with_usage(record.clone()));
+                let with_usage = self.has_added_usage().then(|| self.with_usage(record.clone()));
                 let record = with_usage.filter(|it| it.bytes() <= room).unwrap_or(record);
                 self.results.insert(name.clone(), result);
                 return Ok(Some(self.add_step(Step::End { name, record })));
@@ -338,9 +338,12 @@ impl Draft {
         record.with("usage", &self.usage).with("usage_version", self.usage_version)
     }
 
-    /// Gives nothing if this attempt has added no usage.
-    pub fn usage_record(&self) -> Option<Object> {
-        (self.usage_version > 0).then(|| self.with_usage(Object::of_type("usage").with("id", &self.id)))
+    pub fn has_added_usage(&self) -> bool {
+        self.usage_version > 0
+    }
+
+    pub fn usage_record(&self) -> Object {
+        self.with_usage(Object::of_type("usage").with("id", &self.id))
     }
 
     pub fn has_news(&self) -> bool {

@@ -24,7 +24,7 @@ use runnel_proto::wire::append::Mode;
 use runnel_proto::wire::{Append, Effects, Message, Producer, Send as Outgoing, effects};
 use runnel_proto::{Code, Position};
 
-use super::attempt::{CLEANUP, Handler};
+use super::attempt::{CLEANUP, Handler, LAST_WORD};
 use super::draft::{Ending, piece_bytes};
 use super::pieces::Pieces;
 use super::suspects::Suspicion;
@@ -357,8 +357,9 @@ impl Worker<'_> {
     async fn start(&mut self) -> Outcome<Option<Turn>> {
         let (topic, name, token) = (&self.server.topic, &self.loan.name, self.token());
         let (mut races, mut foreign_epoch) = (0, 0);
-        self.await_last_usage().await?;
+        let given_up_at = topic.io.now() + CLEANUP + LAST_WORD;
         loop {
+            self.await_last_usage(given_up_at).await?;
             self.settle_interrupts().await?;
             let (transcript, now) = (&self.conversation.transcript, self.moment().await?);
             if transcript.current().is_none_or(|turn| turn.delay(now) > 0) {
@@ -454,10 +455,11 @@ impl Worker<'_> {
     }
 
     /// A skip takes a running turn from its worker, which may be alive. That one stores its usage once its handler has cleaned up.
-    async fn await_last_usage(&mut self) -> Outcome<()> {
-        let (io, given_up_at) = (&self.loan.io, self.loan.io.now() + CLEANUP + SETBACK);
+    /// A takeover waits for that only if the worker has announced it, since most follow a server's end.
+    async fn await_last_usage(&mut self, given_up_at: Instant) -> Outcome<()> {
+        let io = &self.loan.io;
         let is_due = |turn: &Turn| {
-            turn.status == Status::Running && turn.halt == Some(Status::Failed) && !turn.is_abandoned
+            turn.status == Status::Running && turn.awaits_usage.unwrap_or(turn.halt == Some(Status::Failed))
         };
         while self.conversation.transcript.current().is_some_and(is_due) {
             let news = self.loan.news_after(self.conversation.transcript.position);

@@ -328,7 +328,7 @@ impl Transcript {
             "usage" if record.get("epoch") == Some(self.summary.epoch) => {
                 let turn = Some(self.turn_mut(current?)).filter(|turn| turn.status == Status::Running)?;
                 turn.take_usage(record);
-                turn.is_abandoned = true;
+                turn.awaits_usage = Some(record.is_true("more") && turn.awaits_usage != Some(false));
             }
             "reply" => changed.push(self.reply(current?, record, time)?),
             "replied" if self.output == Some(IMPORT_EPOCH) => {
@@ -464,7 +464,7 @@ impl Transcript {
         if let Some(parent) = record.get("parent") {
             turn.parent = parent;
         }
-        (turn.attempt, turn.interrupts, turn.is_abandoned) = (turn.attempt + 1, false, false);
+        (turn.attempt, turn.interrupts, turn.awaits_usage) = (turn.attempt + 1, false, None);
         if let Some(failures) = record.get("failures") {
             turn.note_company(failures, record.is_true("shared"));
         }

@@ -135,8 +135,8 @@ pub struct Turn {
     pub usage: Usage,
     /// How many of the running attempt's additions `usage` includes.
     pub usage_version: u64,
-    /// Whether the running attempt has lost its loan, and has stored its last usage.
-    pub is_abandoned: bool,
+    /// Once the running attempt has said that it has lost its loan: whether it has yet to store its last usage.
+    pub awaits_usage: Option<bool>,
     pub error: Option<Reason>,
     pub created_at: u64,
     pub started_at: Option<u64>,
@@ -221,7 +221,7 @@ impl Turn {
             begun: Vec::new(),
             usage: Usage::new(),
             usage_version: 0,
-            is_abandoned: false,
+            awaits_usage: None,
             error: None,
             created_at,
             started_at: None,
