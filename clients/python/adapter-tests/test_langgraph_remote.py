@@ -18,6 +18,7 @@ from ag_ui import core
 from conftest import PATIENCE, answering, latest
 from graph_server import IMAGES
 from pydantic import TypeAdapter
+from test_ag_ui import front_end
 from test_langgraph import ask
 from test_langgraph_memory import approve
 
@@ -109,18 +110,32 @@ async def test_the_state_that_34fe1255_has_stored_goes_on(turns: Turns, server: 
         assert (await ask(turns, "pen"))["text"] == "book pen"
 
 
-@pytest.mark.xfail(strict=True, reason="AG-UI's state is JSON, which has no dates")
-async def test_a_date_in_a_remote_graph_s_state_stays_a_date(turns: Turns, server: str) -> None:
-    async with answering(turns, remote(f"{server}/dated")):
-        assert [(await ask(turns, "hi"))["text"] for _ in range(2)] == ["date", "date"]
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no event tells it from any other agent")
-async def test_a_graph_that_shows_no_sign_of_being_one_keeps_its_state_or_is_refused(
+async def test_a_date_in_a_remote_graph_s_state_comes_back_as_from_ag_ui_s_own_client(
     turns: Turns, server: str
+) -> None:
+    alone = []
+    async with front_end(f"{server}/dated") as page:
+        for message in ("hi", "again"):
+            page.start(message=message)
+            alone.append((await page.messages())[-1][1])
+    async with answering(turns, remote(f"{server}/dated")):
+        assert [(await ask(turns, it))["text"] for it in ("hi", "again")] == alone == ["date", "str"]
+
+
+SIGNLESS = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="no event tells it from any other agent"
+)
+
+
+@pytest.mark.parametrize("has_own_ids", [False, pytest.param(True, marks=SIGNLESS)])
+async def test_a_graph_that_shows_no_sign_of_being_one_keeps_its_state_or_is_refused(
+    turns: Turns, server: str, has_own_ids: bool
 ) -> None:
     async def agent(input: core.RunAgentInput) -> AsyncIterator[core.BaseEvent]:
         async for event in events_of(f"{server}/private/quiet", input):
+            if has_own_ids and isinstance(event, core.MessagesSnapshotEvent):
+                for message in event.messages:
+                    message.id = message.id.removeprefix("lc_")
             if not isinstance(event, core.StateSnapshotEvent):
                 yield event
 

@@ -1008,14 +1008,7 @@ async def test_an_operator_s_skips_end_the_same_turns_in_a_trimmed_copy_which_go
     assert await turns.trim("copy", 0) == 38
 
 
-@pytest.mark.parametrize(
-    "case",
-    [
-        "same life",
-        "old, and answered",
-        pytest.param("old", marks=pytest.mark.xfail(strict=True, reason="the copy's own would be the same")),
-    ],
-)
+@pytest.mark.parametrize("case", ["same life", "old, and answered", "old"])
 async def test_a_copied_skip_that_ended_no_turn_ends_none_in_the_copy(
     case: str, client: runnel.Client, topic: str, turns: Turns
 ) -> None:
@@ -1041,6 +1034,11 @@ async def test_a_copied_skip_that_ended_no_turn_ends_none_in_the_copy(
         elif record["type"] == "skip":
             del record["life"], record["time"], record["behind"]
     await add_records(client, topic, *records, name="copy")
+    if case == "old":
+        # An earlier copy's own skip would be the same, and would have ended the turn.
+        with pytest.raises(runnel.Refused, match="nothing tells which turn"):
+            await turns.read("copy")
+        return await turns.delete("copy")
     copy, original = [[(it["id"], it["status"]) for it in await turns.read(name)] for name in ["copy", "c"]]
     assert copy == original
 

@@ -6,6 +6,7 @@
 use futures_util::future::try_join_all;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use runnel_client_core::{Failure, Outcome};
+use runnel_proto::name::DEFAULT;
 use runnel_proto::wire::{ChannelInfo, Followed, Message};
 use runnel_proto::{Code, Position};
 
@@ -190,7 +191,10 @@ impl Conversation {
             records.extend(page.messages);
         }
         records.truncate(self.transcript.position.seq as usize);
-        let found = Original::find_in(&records, last as usize).map_err(|skip| {
+        let info = self.topic.io.inspect(self.channel()).await?;
+        let group = info.groups.iter().find(|group| group.name == DEFAULT);
+        let committed = group.map_or(u64::MAX, |group| group.committed.unwrap_or_default().seq);
+        let found = Original::find_in(&records, last as usize, committed).map_err(|skip| {
             let why = format!(
                 "the conversation {:?} may be a copy of a copy, so nothing tells which turn its record {} skips; trim that skip from the source, and copy again",
                 self.name, skip.0

@@ -71,12 +71,13 @@ fn runs_in(records: &[Message], id: &str) -> bool {
 }
 
 impl Original {
-    /// Takes all the copy's records, and the `last` that is [in doubt](Transcript::copy_in_doubt).
-    pub fn find_in(all: &[Message], last: usize) -> Result<Option<Original>, UnclearSkip> {
-        Original::replay(all, last).transpose()
+    /// Takes all the copy's records, the `last` that is [in doubt](Transcript::copy_in_doubt), and how far the copy was
+    /// `committed` after they had been read.
+    pub fn find_in(all: &[Message], last: usize, committed: u64) -> Result<Option<Original>, UnclearSkip> {
+        Original::replay(all, last, committed).transpose()
     }
 
-    fn replay(all: &[Message], last: usize) -> Option<Result<Original, UnclearSkip>> {
+    fn replay(all: &[Message], last: usize, committed: u64) -> Option<Result<Original, UnclearSkip>> {
         let records = all.get(..last)?;
         let life = records.first()?.position?.life;
         let (trim, last_trim) = first_state(records)?;
@@ -98,8 +99,9 @@ impl Original {
                         || met.is_some_and(|turn| turn.halt.is_none())
                         || own.is_some_and(|turn| runs_in(&all[seq as usize..], &turn.id))
                 };
-                let is_stored_elsewhere =
-                    named_life.is_some_and(|it| it != life) || time.is_some_and(|time| time != message.time);
+                // A skip commits the message that it names, which is all that gives one without a life away.
+                let is_stored_elsewhere = named_life.map_or(named > committed, |it| it != life)
+                    || time.is_some_and(|time| time != message.time);
                 let is_copied = match named_life {
                     Some(named_life) if named_life != start.life => false,
                     _ if !is_stored_elsewhere && time.is_some() => {

@@ -146,7 +146,7 @@ fn try_copy(life: u64, later: &[Value]) -> Result<Vec<String>, UnclearSkip> {
         ..message(seq, it)
     }));
     let mut copy = Transcript::new(life);
-    copy.summary.original = Original::find_in(&records, records.len())?;
+    copy.summary.original = Original::find_in(&records, records.len(), u64::MAX)?;
     records.iter().for_each(|record| drop(copy.apply(record)));
     Ok(copy.turns.values().filter(|turn| turn.status == Status::Failed).map(|turn| turn.id.clone()).collect())
 }
@@ -290,7 +290,7 @@ proptest! {
         let kept = records.drain(original.first() as usize - 1..).zip(1..);
         let records = Vec::from_iter(kept.map(|(it, seq)| Message { position: Some(Position::new(life, seq)), time: it.time + 1_000, ..it }));
         let mut copy = Transcript::new(life);
-        copy.summary.original = Original::find_in(&records, records.len()).unwrap();
+        copy.summary.original = Original::find_in(&records, records.len(), u64::MAX).unwrap();
         records.iter().for_each(|record| drop(copy.apply(record)));
         let shown = |it: &Transcript, lag: u64| {
             Vec::from_iter(it.turns.values().map(|it| (it.id.clone(), it.status, it.halt, it.ended_at.map(|time| time - lag))))
