@@ -745,23 +745,27 @@ async def test_a_stale_cancel_repeats_no_status_message(store: RunnelTaskStore) 
     assert stored == saying(CANCELED, second, first)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a running task and its caller wait for ever")
+@pytest.mark.parametrize("streams", [False, True])
 async def test_a_message_that_a_quota_keeps_out_is_answered_by_the_deadline(
-    runnel_cluster: LocalCluster, monkeypatch: pytest.MonkeyPatch
+    streams: bool, client: runnel.Client, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     async def refuse(*_: Any, **__: Any) -> None:
         raise runnel.Refused(runnel.Code.QUOTA_EXCEEDED)
 
-    async with runnel.Client(runnel_cluster.servers, timeout=PATIENCE) as client:
-        store = RunnelTaskStore(client, prefix=uuid.uuid4().hex)
-        events = RunnelTaskEventStream(store)
-        handler = RunnelRequestHandler(CountingAgent(), store, agent_card(""), event_stream=events)
-        async with contextlib.aclosing(handler):
-            # This is how each append ends once the client's timeout has passed.
-            monkeypatch.setattr(RecordLog, "append", refuse)
-            request = SendMessageRequest(message=message("1"))
-            call = asyncio.create_task(handler.on_message_send(request, ServerCallContext()))
-            ended, _ = await asyncio.wait([call], timeout=5)
-            monkeypatch.undo()
-            await asyncio.gather(call, return_exceptions=True)
-    assert ended
+    store, context = RunnelTaskStore(client, prefix=uuid.uuid4().hex), ServerCallContext()
+    assert store._timeout == PATIENCE
+    store._timeout = 0.1
+    events, request = RunnelTaskEventStream(store), SendMessageRequest(message=message("1"))
+    handler = RunnelRequestHandler(CountingAgent(), store, agent_card(""), event_stream=events)
+    async with contextlib.aclosing(handler), asyncio.timeout(PATIENCE):
+        with monkeypatch.context() as patch, pytest.raises(runnel.Unknown, match="DEADLINE"):
+            patch.setattr(RecordLog, "append", refuse)
+            if streams:
+                await anext(handler.on_message_send_stream(request, context))
+            else:
+                await handler.on_message_send(request, context)
+        # The round has gone on, and ends once the quota allows it.
+        while [it.status.state for it in (await store.list(ListTasksRequest(), context)).tasks] != [
+            COMPLETED
+        ]:
+            await asyncio.sleep(0.02)

@@ -57,6 +57,7 @@ from .._limits import Duration
 from .._transient import is_transient
 from .._values import Position, generation_of, in_generation
 from ..wire.codes import Code
+from ._a2a_callers import awaiting_round, note_saved, reporting_delay
 from ._records import Record, RecordLog, digest, list_channels, pause_after_race, read_each
 
 __all__ = ["RunnelRequestHandler", "RunnelTaskEventStream", "RunnelTaskStore"]
@@ -111,7 +112,7 @@ class RunnelTaskStore(VersionedTaskStore):
         owner_resolver: OwnerResolver = resolve_user_scope,
     ) -> None:
         self._client, self._prefix, self._topic, self._expires = client, prefix, topic, expires
-        self._owner_resolver = owner_resolver
+        self._owner_resolver, self._timeout = owner_resolver, client._engine.settings.timeout
         self._saved: OrderedDict[str, _Saved] = OrderedDict()
         # The channels of the latest tasks that had a version when a save of them ended in a conflict.
         self._conflicted: deque[str] = deque(maxlen=MAX_REMEMBERED_TASKS)
@@ -137,7 +138,10 @@ class RunnelTaskStore(VersionedTaskStore):
                 cancel = _cancel_patiently if _is_for_round(context) else _cancel
                 self._saved.pop(log.channel, None)
                 return _version_of(await cancel(log, expected, _copy(task), event, prev))
-            return await self._save(log, expected, task, event, _is_for_round(context))
+            with reporting_delay(context, self._timeout):
+                version = await self._save(log, expected, task, event, _is_for_round(context))
+            note_saved(context)
+            return version
         except ConcurrentTaskModificationError:
             if not prev_version.is_missing:
                 self._conflicted.append(log.channel)
@@ -176,13 +180,16 @@ class RunnelTaskStore(VersionedTaskStore):
 
     async def get(self, task_id: str, context: ServerCallContext) -> StoredTask | None:
         """Waits through an outage if a round asks, since the SDK would take an error for the agent's."""
-        while True:
-            try:
-                return await _load(self._log(task_id, context))
-            except (Refused, Unknown) as error:
-                if not is_transient(error) or not _is_for_round(context):
-                    raise
-            await asyncio.sleep(OUTAGE_PAUSE)
+        if not _is_for_round(context):
+            return await _load(self._log(task_id, context))
+        with reporting_delay(context, self._timeout):
+            while True:
+                try:
+                    return await _load(self._log(task_id, context))
+                except (Refused, Unknown) as error:
+                    if not is_transient(error):
+                        raise
+                await asyncio.sleep(OUTAGE_PAUSE)
 
     async def list(self, params: ListTasksRequest, context: ServerCallContext) -> ListTasksResponse:
         """Reads all of the owner's tasks, and lets the SDK's own store filter, sort and page them."""
@@ -267,7 +274,8 @@ class RunnelRequestHandler(DefaultRequestHandler):
 
     async def on_message_send(self, params: SendMessageRequest, context: ServerCallContext) -> Message | Task:
         _note_message(params, context)
-        answer: Message | Task = await super().on_message_send(params, context)
+        with awaiting_round(context):
+            answer: Message | Task = await super().on_message_send(params, context)
         return answer
 
     async def on_message_send_stream(
@@ -275,6 +283,10 @@ class RunnelRequestHandler(DefaultRequestHandler):
     ) -> AsyncGenerator[Event, None]:
         _note_message(params, context)
         async with aclosing(super().on_message_send_stream(params, context)) as events:
+            with awaiting_round(context):
+                first = await anext(events, None)
+            if first is not None:
+                yield first
             async for event in events:
                 yield event
 
