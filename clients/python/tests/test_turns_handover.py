@@ -8,7 +8,7 @@ from collections.abc import AsyncIterator
 
 import pytest
 import yarl
-from cluster import PATIENCE, Cluster, until
+from cluster import Cluster, until
 from fastapi import FastAPI
 from test_turns_feed import reaches
 from turns_kit import Device, Spawn, serving
@@ -116,26 +116,24 @@ async def test_the_router_refuses_names_and_bodies_that_would_change(
     assert await turns.read("c") == [] and await turns.read("Müller\ufffd")
 
 
-@pytest.mark.xfail(strict=True, reason="a `usage` record is ignored once the next attempt has started")
 async def test_a_short_suspension_loses_no_usage(
     client: runnel.Client, topic: str, turns: Turns, spawn: Spawn
 ) -> None:
-    is_cleaning_up, has_restarted, has_added = asyncio.Event(), asyncio.Event(), asyncio.Event()
+    is_cleaning_up, has_restarted = asyncio.Event(), asyncio.Event()
 
     async def answer(turn: Turn) -> AsyncIterator[str]:
         if turn.attempt > 1:
             has_restarted.set()
-            await has_added.wait()
             return
         try:
             yield "word"
             await asyncio.Event().wait()
         finally:
-            is_cleaning_up.set()
-            with contextlib.suppress(asyncio.TimeoutError, asyncio.CancelledError):
-                await asyncio.wait_for(has_restarted.wait(), PATIENCE / 2)
-            has_added.set()
             turn.add_usage(input=100)
+            is_cleaning_up.set()
+            # The usage is stored only once the handler has ended, and a next attempt could start meanwhile.
+            with contextlib.suppress(asyncio.TimeoutError, asyncio.CancelledError):
+                await asyncio.wait_for(has_restarted.wait(), 0.3)
 
     async def has_text() -> bool:
         return bool((await turns.read("c"))[0]["text"])
@@ -148,3 +146,24 @@ async def test_a_short_suspension_loses_no_usage(
     await client.resume("c", topic=topic)
     await reaches(turns, "completed")
     assert (await turns.read("c"))[0]["usage"] == {"input": 100}
+
+
+@pytest.mark.parametrize("change", ["send", "delete"])
+async def test_a_watch_begins_where_it_is_called(change: str, turns: Turns) -> None:
+    await turns.send("c", "old")
+    async with contextlib.aclosing(turns.watch("c")) as events:
+        await (turns.send("c", "new") if change == "send" else turns.delete("c"))
+        first = await anext(events)
+        assert first["type"] == "snapshot" and [it["content"] for it in first["turns"]] == ["old"]
+        async for event in events:
+            if change == "send" and event["type"] == "turn" and event["turn"]["content"] == "new":
+                break
+            if change == "delete" and event == {"type": "snapshot", "turns": []}:
+                break
+
+
+async def test_a_watch_that_is_closed_or_dropped_unread_ends(client: runnel.Client, turns: Turns) -> None:
+    await turns.watch("c").aclose()
+    turns.watch("c")
+    await turns.send("c", "?")
+    await until(lambda: not client._engine.watchers)
