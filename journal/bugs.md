@@ -1004,3 +1004,7 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [4519](4519-four-bugs-that-stay-open.md) Four bugs that stay open.
 - [4520](4520-the-judge-did-not-know-an-unfit-disk-s-minute.md) The judge did not know an unfit disk's minute.
 - [4521](4521-the-standby-s-judge-looked-in-the-wrong-order.md) The standby's judge looked in the wrong order.
+- [4961](4961-a-hook-changed-a-context-twice.md) A hook changed a context twice.
+- [4962](4962-a-context-lost-changes-and-references.md) A context lost changes and references.
+- [4963](4963-a-short-suspension-lost-usage.md) A short suspension lost usage.
+- [4965](4965-a-watch-began-late-and-a-caller-waited.md) A watch began late, and an A2A caller waited without a limit.
