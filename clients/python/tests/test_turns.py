@@ -597,7 +597,7 @@ async def test_watchers_share_one_copy_of_a_conversation(turns: Turns, is_early:
 
     # The conversation takes about 4 MB, of which the answers are a quarter.
     content: list[Any] = [{}] * 2_000
-    watchers = [turns.watch("c") for _ in range(21)]
+    watchers = [turns.watch("c") for _ in range(21 if is_early else 1)]
     tracemalloc.start()
     try:
         if is_early:
@@ -607,6 +607,7 @@ async def test_watchers_share_one_copy_of_a_conversation(turns: Turns, is_early:
             for _ in range(20):
                 await turns.send("c", content)
             await watch_until(watchers[0], 20)
+        watchers += [turns.watch("c") for _ in range(21 - len(watchers))]
         await asyncio.gather(*(watch_until(each, 20) for each in watchers[1:]))
         # A watcher keeps its latest page until the next one.
         await turns.send("c", "last")
