@@ -1007,3 +1007,7 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [4900](4900-a-test-s-relay-left-a-socket-open.md) A test's relay left a socket open, which failed CI now and then.
 - [4901](4901-a-test-passed-by-a-race-of-two-timeouts.md) A TypeScript test passed only by a race of two timeouts.
 - [4902](4902-two-threads-made-gevent-s-first-hub.md) Under gevent, a blocking client with a token function could hang or crash at its first call.
+- [4961](4961-a-hook-changed-a-context-twice.md) A hook changed a context twice.
+- [4962](4962-a-context-lost-changes-and-references.md) A context lost changes and references.
+- [4963](4963-a-short-suspension-lost-usage.md) A short suspension lost usage.
+- [4965](4965-a-watch-began-late-and-a-caller-waited.md) A watch began late, and an A2A caller waited without a limit.
