@@ -5,7 +5,7 @@
 //! outcome only to a call with the same hash.
 
 use runnel_proto::frame::{PlainAppend, PlainSend};
-use runnel_proto::wire::{Call, Header, call};
+use runnel_proto::wire::{Append, Call, Header, call};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::codec::Put;
@@ -29,16 +29,15 @@ impl Fingerprint {
         put_envelope(fields, call.salt, [&call.topic, &call.channel, &call.group], call.token);
         let hash = match &call.kind {
             Some(call::Kind::Send(send)) => hash_send(fields, &send.headers, &send.body),
-            Some(kind) => {
-                match PlainAppend::of(kind) {
-                    Some(append) => append.encode(fields),
-                    None => {
-                        fields.reserve(kind.encoded_len());
-                        kind.encode(fields);
-                    }
-                }
-                xxh3_64(fields)
+            // A leader of format 9 drops these fields unread, and must recognise the retry of what a later one has logged.
+            Some(call::Kind::Append(append))
+                if append.not_after | append.not_deleted_since != 0 || !append.removes.is_empty() =>
+            {
+                let (not_after, not_deleted_since, removes) = Default::default();
+                let known = Append { not_after, not_deleted_since, removes, ..(**append).clone() };
+                hash_kind(fields, &call::Kind::Append(Box::new(known)))
             }
+            Some(kind) => hash_kind(fields, kind),
             None => xxh3_64(fields),
         };
         Fingerprint((hash as u32).to_le_bytes())
@@ -62,6 +61,18 @@ fn put_envelope(fields: &mut Vec<u8>, salt: u32, [topic, channel, group]: [&[u8]
     fields.number(token);
 }
 
+#[inline(always)]
+fn hash_kind(fields: &mut Vec<u8>, kind: &call::Kind) -> u64 {
+    match PlainAppend::of(kind) {
+        Some(append) => append.encode(fields),
+        None => {
+            fields.reserve(kind.encoded_len());
+            kind.encode(fields);
+        }
+    }
+    xxh3_64(fields)
+}
+
 /// A send's body is hashed where it lies. No encoded kind begins with the 0 that marks a send.
 #[inline(always)]
 fn hash_send(fields: &mut Vec<u8>, headers: &[Header], body: &[u8]) -> u64 {
@@ -78,9 +89,20 @@ mod tests {
     use std::collections::BTreeSet;
 
     use runnel_proto::Position;
-    use runnel_proto::wire::{Append, Empty, Send};
+    use runnel_proto::wire::{Empty, Send};
 
     use super::*;
+
+    #[test]
+    fn the_fields_that_an_earlier_leader_drops_leave_the_fingerprint_as_it_is() {
+        let of = |append| {
+            Fingerprint::of(&Call { kind: Some(call::Kind::Append(Box::new(append))), ..Call::default() })
+        };
+        let known = Append { expected_life: 7, ..Append::default() };
+        assert_eq!(of(Append { not_after: 1, ..known.clone() }), of(known.clone()));
+        assert_eq!(of(Append { not_deleted_since: 1, ..known.clone() }), of(known.clone()));
+        assert_eq!(of(Append { removes: "c".into(), ..known.clone() }), of(known));
+    }
 
     #[test]
     fn everything_that_a_retry_repeats_changes_the_fingerprint() {

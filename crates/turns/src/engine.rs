@@ -14,6 +14,7 @@ use runnel_client_core::{
 };
 use runnel_proto::wire;
 
+use crate::conversation::lateness::Freeze;
 use crate::io::{Answerer, Deliveries, Event, Io, Loan, Membership, Request};
 use crate::request::{self, Control};
 use crate::topic::Registry;
@@ -115,6 +116,7 @@ impl Engine {
     pub fn run(&mut self, machine: &mut Machine, now: Instant) -> bool {
         {
             let mut queues = self.io.queues();
+            queues.freeze = Freeze::after(queues.freeze, queues.now, now);
             queues.now = now;
             while let Some(timer) = queues.timers.first_entry().filter(|timer| timer.key().0 <= now) {
                 timer.remove().wake();

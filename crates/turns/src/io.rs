@@ -18,6 +18,7 @@ use runnel_proto::wire::{
 };
 use runnel_proto::{Code, Error, Position, ShardId};
 
+use crate::conversation::lateness::Freeze;
 use crate::conversation::memory::Key;
 use crate::json::Object;
 use crate::patience::Patience;
@@ -73,6 +74,7 @@ pub struct Queues {
     pub cluster_time: Option<(Instant, u64)>,
     /// How far that was ahead of the time of day.
     pub lead: u64,
+    pub freeze: Option<Freeze>,
     pub requests: Vec<Request>,
     pub events: VecDeque<Event>,
     pub timers: BTreeMap<(Instant, u64), Waker>,
@@ -164,6 +166,7 @@ impl Io {
             time_of_day: (now, 0),
             cluster_time: None,
             lead: 0,
+            freeze: None,
             requests,
             events,
             timers,

@@ -108,7 +108,7 @@ pub fn begin(
     let topic = Topic::new(io, registry.clone(), topic, max_bytes);
     match op {
         Op::Open(open) => task(topic.open(open)),
-        Op::Send(message) => task(writes::send(topic, message)),
+        Op::Send(message) => task(writes::send(topic, message, made_at)),
         Op::Stop(stop) => task(writes::stop(topic, stop)),
         Op::Reply(reply) => task(writes::reply(topic, reply)),
         Op::Cancel(cancel) => task(writes::cancel(topic, cancel)),

@@ -2,6 +2,7 @@
 
 mod cold;
 pub mod index;
+pub mod lateness;
 mod load;
 pub mod memory;
 mod recall;
@@ -23,7 +24,7 @@ use runnel_client_core::{Channel, Outcome};
 use runnel_proto::limits::MAX_WAIT;
 use runnel_proto::wire::{Append, Appended, Follow, Followed, follow};
 use runnel_proto::{Code, Position};
-use view::Standing;
+use view::{Inspected, Standing};
 
 use crate::feed::deletion;
 use crate::gaps::Gaps;
@@ -51,6 +52,7 @@ pub struct Conversation {
     pub generation: u64,
     output_read: Option<OutputRead>,
     standing: Standing,
+    inspected: Inspected,
     /// Those of its shard, at the latest inspect.
     gaps: Gaps,
     shared: Option<Arc<Shared>>,
@@ -82,6 +84,7 @@ impl Conversation {
             generation,
             output_read,
             standing,
+            inspected: Inspected::default(),
             gaps: Gaps::default(),
             shared,
             lacks_cold_records: false,

@@ -206,6 +206,9 @@ impl State {
                 }
                 if matches!(change, Change::Delete { .. }) && result.is_ok() {
                     self.summary.verdicts.retain(|it| it.topic != key.topic.0 || it.channel != key.name);
+                    if self.holds_conversations(key.topic) {
+                        self.deletions.note(key, self.summary.time);
+                    }
                 }
                 if result.is_ok() {
                     self.count_holds(topic, change, attached, session);
@@ -370,6 +373,16 @@ impl State {
             }
         }
         Ok(Outcome::Done)
+    }
+
+    /// The topic of the outputs holds turns too, and loses a channel at the end of each.
+    fn holds_conversations(&self, topic: TopicId) -> bool {
+        let Some(topic) = self.summary.eras(topic).map(|eras| eras.topic()) else { return false };
+        let has_outputs = || {
+            let mut others = self.summary.topics.iter().map(|eras| eras.topic());
+            others.any(|it| it.holds_turns && it.name.strip_suffix(".output") == Some(&topic.name))
+        };
+        topic.holds_turns && (!topic.name.ends_with(".output") || has_outputs())
     }
 
     fn administer(&mut self, logged: &[u8]) -> Result<(), Code> {

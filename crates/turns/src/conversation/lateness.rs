@@ -1,0 +1,103 @@
+//! Keeps a message that has been held up out of a conversation that has been deleted meanwhile.
+//!
+//! Its sender may have repeated it at another server, and a deletion takes with it the ids that tell a repeat. So a send says
+//! when its message can first have been made, on the cluster's clock, and the leader refuses it if it has deleted the
+//! conversation since. A sender that is still there sends it again, and that begins a new conversation.
+
+use std::time::Duration;
+
+use runnel_client_core::{Failure, Instant, Outcome};
+use runnel_proto::Code;
+
+use super::Conversation;
+use crate::io::{Io, refused};
+
+/// An engine runs four times a second, so one that has not for this long was frozen. A page waits 5 s for its server.
+const SHORTEST_FREEZE: Duration = Duration::from_secs(4);
+/// For so long after a freeze, a call may be for a request that has waited in a socket all through it.
+const WAKING: Duration = Duration::from_secs(4);
+/// An inspect that takes longer than this tells the cluster's time too roughly.
+const PROMPT: Duration = Duration::from_secs(1);
+
+/// The latest time in which the host did not run its engine.
+#[derive(Clone, Copy)]
+pub struct Freeze {
+    began: Instant,
+    /// From then on, calls are fresh again.
+    woken_by: Instant,
+}
+
+impl Freeze {
+    /// The latest freeze, for an engine that runs `now` and has last run at `before`.
+    pub fn after(earlier: Option<Freeze>, before: Instant, now: Instant) -> Option<Freeze> {
+        if now.saturating_duration_since(before) < SHORTEST_FREEZE {
+            return earlier;
+        }
+        let began = earlier.filter(|it| before < it.woken_by).map_or(before, |it| it.began);
+        Some(Freeze { began, woken_by: now + WAKING })
+    }
+}
+
+/// The earliest that a message can have been made.
+pub struct Origin {
+    instant: Instant,
+    /// The same on the cluster's clock, erring late, so that a deletion which came before the call is never held against it.
+    time: Option<u64>,
+    /// When a repeat of the call would no longer be taken for as old as this one.
+    fresh_from: Instant,
+    /// The conversation was closed for its deletion, with its ids there to be read.
+    has_met_deletion: bool,
+}
+
+impl Origin {
+    pub fn of_call(io: &Io, made_at: Instant) -> Origin {
+        let freeze = io.queues().freeze.filter(|it| made_at < it.woken_by);
+        Origin {
+            instant: freeze.map_or(made_at, |it| it.began.min(made_at)),
+            time: None,
+            fresh_from: freeze.map_or(made_at, |it| it.woken_by),
+            has_met_deletion: false,
+        }
+    }
+
+    /// Whether it is too soon for a repeat to have been stored and deleted, and for the conversation to have begun again.
+    pub fn is_recent(&self, io: &Io) -> bool {
+        io.now() <= self.instant + PROMPT
+    }
+
+    /// Takes the cluster's time from a load that was begun at `asked_at`.
+    pub async fn note_load(&mut self, conversation: &Conversation, asked_at: Instant) -> Outcome<()> {
+        let (io, mut inspected) = (&conversation.topic.io, conversation.inspected);
+        self.has_met_deletion |= inspected.is_closed;
+        if self.time.is_some() {
+            return Ok(());
+        }
+        let origin = self.instant;
+        let back_from = |time: u64, asked_at: Instant| {
+            time.saturating_sub(asked_at.saturating_duration_since(origin).as_millis() as u64)
+        };
+        let mut time = back_from(inspected.time, asked_at);
+        let asked_again_at = io.now();
+        if asked_again_at > asked_at + PROMPT {
+            inspected.time = io.inspect(conversation.channel()).await?.time;
+            // A new leader's clock may be a little behind.
+            time = time.min(back_from(inspected.time, asked_again_at) + PROMPT.as_millis() as u64);
+        }
+        self.time = Some(time);
+        Ok(())
+    }
+
+    /// For the append's field of that name.
+    pub fn not_deleted_since(&self) -> u64 {
+        self.time.filter(|_| !self.has_met_deletion).unwrap_or(0)
+    }
+
+    /// Makes the leader's refusal into one that asks for a repeat, and holds it back until a repeat would get in.
+    pub async fn explain(&self, io: &Io, failure: Failure) -> Failure {
+        if !matches!(&failure, Failure::Refused(error) if error.code() == Code::NoSuchChannel) {
+            return failure;
+        }
+        io.sleep(self.fresh_from.min(io.deadline()).saturating_duration_since(io.now())).await;
+        refused(Code::Overloaded, format!("{}; send it again if it is still wanted", failure.error().message))
+    }
+}
