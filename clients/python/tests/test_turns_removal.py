@@ -9,18 +9,19 @@ import functools
 import json
 import os
 import subprocess
+import time
 from collections.abc import AsyncIterator, Sequence
 from pathlib import Path
 from typing import Any
 
 import pytest
-from cluster import PATIENCE, until
+from cluster import PATIENCE, PROGRAM, Cluster, until
 from test_turns_feed import CLOSING, DELETE, EVENT, Store, answer, is_consumed, reaches, store  # noqa: F401
 from test_turns_feed_model import Node, command, node  # noqa: F401
 from turns_kit import Device, Gate, Spawn, background, statuses
 
 import runnel
-from runnel.turns import Turns
+from runnel.turns import Turns, WhenBusy
 
 BOTH = "--topic turns --topic turns.output"
 ALL = f"{BOTH} --topic turns.feed"
@@ -374,12 +375,50 @@ async def test_a_watcher_looks_for_a_closed_conversation_s_deletion_before_its_n
     await until(is_prompt)
 
 
-async def test_a_woken_server_s_message_revives_no_deleted_conversation(turns: Turns, gate: Gate) -> None:
+@pytest.mark.parametrize("when_busy", ["queue", "interrupt", "reject"])
+@pytest.mark.parametrize("earlier", [0, 1], ids=["first", "later"])
+@pytest.mark.parametrize("anew", [[], ["new"]], ids=["gone", "begun again"])
+async def test_a_woken_server_s_message_revives_no_deleted_conversation(
+    when_busy: WhenBusy, earlier: int, anew: list[str], turns: Turns, gate: Gate
+) -> None:
     async def repeat_elsewhere_and_delete() -> None:
         await turns.send("c", "secret", id="a")
         await turns.delete("c")
+        for content in anew:
+            await turns.send("c", content)
+            await turns.stop("c")
 
+    for _ in range(earlier):
+        await gate.turns.send("c", "?")
+        await gate.turns.stop("c")
     gate.before(rb"secret", repeat_elsewhere_and_delete)
-    with contextlib.suppress(runnel.Refused):
-        await gate.turns.send("c", "secret", id="a")
-    assert await turns.read("c") == []
+    with pytest.raises(runnel.Refused):
+        await gate.turns.send("c", "secret", id="a", when_busy=when_busy)
+    assert [turn["content"] for turn in await turns.read("c")] == anew
+    await gate.turns.send("c", "wanted", id="a")
+
+
+async def test_a_request_that_has_waited_through_a_freeze_revives_no_deleted_conversation(
+    turns: Turns, cluster: Cluster, topic: str
+) -> None:
+    for name in ("elsewhere", "here"):
+        await turns.send(name, "secret", id="a")
+    # The event loop stands still, and with it the client.
+    deletion = [PROGRAM, "channel", "delete", "elsewhere", "--force", "--topic", topic]
+    subprocess.run([*deletion, "--servers", ",".join(cluster.servers)], check=True)
+    time.sleep(4.5)
+    late = asyncio.ensure_future(turns.send("elsewhere", "secret", id="a"))
+    await turns.send("other", "?", id="a")
+    await turns.delete("here")
+    await turns.send("here", "wanted", id="a")
+    with pytest.raises(runnel.Refused, match="was deleted"):
+        await late
+    assert await turns.read("elsewhere") == []
+    await turns.send("elsewhere", "wanted", id="a")
+
+
+async def test_a_deleted_conversation_s_name_and_ids_are_free_at_once(turns: Turns, gate: Gate) -> None:
+    for number in range(20):
+        await gate.turns.send("c", number, id="a")
+        assert [turn["content"] for turn in await turns.read("c")] == [number]
+        await gate.turns.delete("c")

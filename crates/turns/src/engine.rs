@@ -116,8 +116,8 @@ impl Engine {
     pub fn run(&mut self, machine: &mut Machine, now: Instant) -> bool {
         {
             let mut queues = self.io.queues();
-            queues.freeze = Freeze::after(queues.freeze, queues.now, now);
-            queues.now = now;
+            let before = std::mem::replace(&mut queues.now, now);
+            Freeze::note_run(&mut queues.freeze, before, now);
             while let Some(timer) = queues.timers.first_entry().filter(|timer| timer.key().0 <= now) {
                 timer.remove().wake();
             }

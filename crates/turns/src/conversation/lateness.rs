@@ -19,22 +19,35 @@ const WAKING: Duration = Duration::from_secs(4);
 /// An inspect that takes longer than this tells the cluster's time too roughly.
 const PROMPT: Duration = Duration::from_secs(1);
 
-/// The latest time in which the host did not run its engine.
-#[derive(Clone, Copy)]
+/// A time in which the host did not run its engine, and from which it is still waking.
 pub struct Freeze {
     began: Instant,
     /// From then on, calls are fresh again.
     woken_by: Instant,
+    /// The conversations and folders that this client has deleted since. It knew of that when it made any later call.
+    deleted: Vec<String>,
 }
 
 impl Freeze {
-    /// The latest freeze, for an engine that runs `now` and has last run at `before`.
-    pub fn after(earlier: Option<Freeze>, before: Instant, now: Instant) -> Option<Freeze> {
-        if now.saturating_duration_since(before) < SHORTEST_FREEZE {
-            return earlier;
+    /// Updates the `latest`, for an engine that runs `now` and has last run at `before`.
+    pub fn note_run(latest: &mut Option<Freeze>, before: Instant, now: Instant) {
+        if now.saturating_duration_since(before) >= SHORTEST_FREEZE {
+            let began = latest.take().filter(|it| before < it.woken_by).map_or(before, |it| it.began);
+            *latest = Some(Freeze { began, woken_by: now + WAKING, deleted: Vec::new() });
         }
-        let began = earlier.filter(|it| before < it.woken_by).map_or(before, |it| it.began);
-        Some(Freeze { began, woken_by: now + WAKING })
+        latest.take_if(|it| it.woken_by <= now);
+    }
+
+    /// Call it once a deletion of this conversation or folder has ended.
+    pub fn note_deletion(io: &Io, name: &str) {
+        if let Some(freeze) = &mut io.queues().freeze {
+            freeze.deleted.push(name.to_owned());
+        }
+    }
+
+    fn has_deleted(&self, conversation: &str) -> bool {
+        let is_folder = |name: &str| name.ends_with('/');
+        self.deleted.iter().any(|it| it == conversation || is_folder(it) && conversation.starts_with(it))
     }
 }
 
@@ -50,8 +63,9 @@ pub struct Origin {
 }
 
 impl Origin {
-    pub fn of_call(io: &Io, made_at: Instant) -> Origin {
-        let freeze = io.queues().freeze.filter(|it| made_at < it.woken_by);
+    pub fn of_call(io: &Io, conversation: &str, made_at: Instant) -> Origin {
+        let queues = io.queues();
+        let freeze = queues.freeze.as_ref().filter(|it| !it.has_deleted(conversation));
         Origin {
             instant: freeze.map_or(made_at, |it| it.began.min(made_at)),
             time: None,

@@ -285,7 +285,7 @@ async fn ask_for_room(conversation: &Conversation) -> Outcome<bool> {
 
 /// A message that `reject` keeps out is refused with `NOT_AVAILABLE`.
 pub async fn send(topic: Topic, message: Message, made_at: Instant) -> Outcome<()> {
-    let (io, mut origin) = (topic.io.clone(), Origin::of_call(&topic.io, made_at));
+    let (io, mut origin) = (topic.io.clone(), Origin::of_call(&topic.io, &message.conversation, made_at));
     match store(topic, message, &mut origin).await {
         Ok(()) => Ok(()),
         Err(failure) => Err(origin.explain(&io, failure).await),

@@ -117,7 +117,7 @@ impl Leading<'_> {
         Ok(())
     }
 
-    fn check_not_deleted(&self, key: Key, since: LogTime) -> Result<(), Error> {
+    fn check_not_deleted(&mut self, key: Key, since: LogTime) -> Result<(), Error> {
         let why = match self.cx.state.deletions.since(key, since) {
             Deleted::Yes => "the conversation was deleted while this was on its way",
             Deleted::Unknown if self.cx.time() > since.saturating_add(SOONEST_REPEAT) => {
