@@ -1004,3 +1004,6 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [4519](4519-four-bugs-that-stay-open.md) Four bugs that stay open.
 - [4520](4520-the-judge-did-not-know-an-unfit-disk-s-minute.md) The judge did not know an unfit disk's minute.
 - [4521](4521-the-standby-s-judge-looked-in-the-wrong-order.md) The standby's judge looked in the wrong order.
+- [4930](4930-a-woken-server-revived-a-deleted-conversation.md) A woken server revived a deleted conversation.
+- [4931](4931-new-fields-changed-a-fingerprint.md) New fields changed a call's fingerprint.
+- [4932](4932-an-erasure-passed-over-backups-of-folders.md) An erasure passed over backups of folders.

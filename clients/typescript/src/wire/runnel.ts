@@ -678,6 +678,7 @@ export interface Append {
   expectedLife: bigint;
   removes: Uint8Array;
   notAfter: bigint;
+  notDeletedSince: bigint;
 }
 
 export const Append_Mode = { ANY: "ANY", EXISTING: "EXISTING", NEW: "NEW" } as const;
@@ -5007,6 +5008,7 @@ function createBaseAppend(): Append {
     expectedLife: 0n,
     removes: new Uint8Array(0),
     notAfter: 0n,
+    notDeletedSince: 0n,
   };
 }
 
@@ -5062,6 +5064,12 @@ export const Append: MessageFns<Append> = {
         throw new globalThis.Error("value provided for field message.notAfter of type uint64 too large");
       }
       writer.uint32(264).uint64(message.notAfter);
+    }
+    if (message.notDeletedSince !== 0n) {
+      if (BigInt.asUintN(64, message.notDeletedSince) !== message.notDeletedSince) {
+        throw new globalThis.Error("value provided for field message.notDeletedSince of type uint64 too large");
+      }
+      writer.uint32(272).uint64(message.notDeletedSince);
     }
     return writer;
   },
@@ -5189,6 +5197,14 @@ export const Append: MessageFns<Append> = {
             }
 
             message.notAfter = reader.uint64() as bigint;
+            continue;
+          }
+          case 34: {
+            if (tag !== 272) {
+              break;
+            }
+
+            message.notDeletedSince = reader.uint64() as bigint;
             continue;
           }
         }

@@ -9,6 +9,8 @@ use std::hash::BuildHasher;
 use runnel_model::channel::Key;
 use runnel_model::ids::LogTime;
 
+use super::State;
+
 /// They take 16 KiB at most.
 const MAX_DELETIONS: usize = 1_024;
 
@@ -37,7 +39,7 @@ impl Deletions {
         Deletions { latest: VecDeque::new(), complete_after: time }
     }
 
-    pub fn note(&mut self, key: Key, time: LogTime) {
+    fn note(&mut self, key: Key, time: LogTime) {
         if self.latest.len() == MAX_DELETIONS
             && let Some((forgotten, _)) = self.latest.pop_front()
         {
@@ -55,6 +57,21 @@ impl Deletions {
             Deleted::Unknown
         } else {
             Deleted::No
+        }
+    }
+}
+
+impl State {
+    /// Call it when a channel is deleted or closed, but not for the deletion of a closed one.
+    pub(super) fn note_deletion(&mut self, key: Key) {
+        let Some(topic) = self.summary.eras(key.topic).map(|eras| eras.topic()) else { return };
+        let has_outputs = || {
+            let mut others = self.summary.topics.iter().map(|eras| eras.topic());
+            others.any(|it| it.holds_turns && it.name.strip_suffix(".output") == Some(&topic.name))
+        };
+        // The topic of the outputs holds turns too, and loses a channel at the end of each.
+        if topic.holds_turns && (!topic.name.ends_with(".output") || has_outputs()) {
+            self.deletions.note(key, self.summary.time);
         }
     }
 }

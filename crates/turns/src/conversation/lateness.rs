@@ -58,8 +58,6 @@ pub struct Origin {
     time: Option<u64>,
     /// When a repeat of the call would no longer be taken for as old as this one.
     fresh_from: Instant,
-    /// The conversation was closed for its deletion, with its ids there to be read.
-    has_met_deletion: bool,
 }
 
 impl Origin {
@@ -70,7 +68,6 @@ impl Origin {
             instant: freeze.map_or(made_at, |it| it.began.min(made_at)),
             time: None,
             fresh_from: freeze.map_or(made_at, |it| it.woken_by),
-            has_met_deletion: false,
         }
     }
 
@@ -81,8 +78,7 @@ impl Origin {
 
     /// Takes the cluster's time from a load that was begun at `asked_at`.
     pub async fn note_load(&mut self, conversation: &Conversation, asked_at: Instant) -> Outcome<()> {
-        let (io, mut inspected) = (&conversation.topic.io, conversation.inspected);
-        self.has_met_deletion |= inspected.is_closed;
+        let io = &conversation.topic.io;
         if self.time.is_some() {
             return Ok(());
         }
@@ -90,12 +86,12 @@ impl Origin {
         let back_from = |time: u64, asked_at: Instant| {
             time.saturating_sub(asked_at.saturating_duration_since(origin).as_millis() as u64)
         };
-        let mut time = back_from(inspected.time, asked_at);
+        let mut time = back_from(conversation.inspected_at, asked_at);
         let asked_again_at = io.now();
         if asked_again_at > asked_at + PROMPT {
-            inspected.time = io.inspect(conversation.channel()).await?.time;
+            let info = io.inspect(conversation.channel()).await?;
             // A new leader's clock may be a little behind.
-            time = time.min(back_from(inspected.time, asked_again_at) + PROMPT.as_millis() as u64);
+            time = time.min(back_from(info.time, asked_again_at) + PROMPT.as_millis() as u64);
         }
         self.time = Some(time);
         Ok(())
@@ -103,7 +99,7 @@ impl Origin {
 
     /// For the append's field of that name.
     pub fn not_deleted_since(&self) -> u64 {
-        self.time.filter(|_| !self.has_met_deletion).unwrap_or(0)
+        self.time.unwrap_or(0)
     }
 
     /// Makes the leader's refusal into one that asks for a repeat, and holds it back until a repeat would get in.

@@ -24,7 +24,7 @@ use runnel_client_core::{Channel, Outcome};
 use runnel_proto::limits::MAX_WAIT;
 use runnel_proto::wire::{Append, Appended, Follow, Followed, follow};
 use runnel_proto::{Code, Position};
-use view::{Inspected, Standing};
+use view::Standing;
 
 use crate::feed::deletion;
 use crate::gaps::Gaps;
@@ -52,7 +52,8 @@ pub struct Conversation {
     pub generation: u64,
     output_read: Option<OutputRead>,
     standing: Standing,
-    inspected: Inspected,
+    /// The cluster's time at the latest inspect.
+    inspected_at: u64,
     /// Those of its shard, at the latest inspect.
     gaps: Gaps,
     shared: Option<Arc<Shared>>,
@@ -84,7 +85,7 @@ impl Conversation {
             generation,
             output_read,
             standing,
-            inspected: Inspected::default(),
+            inspected_at: 0,
             gaps: Gaps::default(),
             shared,
             lacks_cold_records: false,

@@ -50,13 +50,6 @@ pub(super) struct Standing {
     pub committed: u64,
 }
 
-/// What the latest inspect has said of the channel itself, which need not exist.
-#[derive(Clone, Copy, Default)]
-pub(super) struct Inspected {
-    pub time: u64,
-    pub is_closed: bool,
-}
-
 /// A turn that backs off for more than so many milliseconds is shown as postponed.
 const LONG_BACKOFF: u64 = 10_000;
 
@@ -117,7 +110,7 @@ impl Conversation {
 
     /// Gives the turns that look different because of it.
     pub(super) fn note_standing(&mut self, info: &ChannelInfo) -> Vec<u64> {
-        self.inspected = Inspected { time: info.time, is_closed: crate::feed::deletion::is_closed(info) };
+        self.inspected_at = info.time;
         let (before, position) = (self.standing, self.transcript.position);
         let group = info.groups.iter().find(|group| group.name == DEFAULT);
         let (Some(group), Some(last)) = (group, info.last.filter(|last| last.life == position.life)) else {
