@@ -35,9 +35,9 @@ impl Fingerprint {
             {
                 let (not_after, not_deleted_since, removes) = Default::default();
                 let known = Append { not_after, not_deleted_since, removes, ..(**append).clone() };
-                hash_kind(fields, &call::Kind::Append(Box::new(known)))
+                encode_and_hash(fields, &call::Kind::Append(Box::new(known)))
             }
-            Some(kind) => hash_kind(fields, kind),
+            Some(kind) => encode_and_hash(fields, kind),
             None => xxh3_64(fields),
         };
         Fingerprint((hash as u32).to_le_bytes())
@@ -62,7 +62,7 @@ fn put_envelope(fields: &mut Vec<u8>, salt: u32, [topic, channel, group]: [&[u8]
 }
 
 #[inline(always)]
-fn hash_kind(fields: &mut Vec<u8>, kind: &call::Kind) -> u64 {
+fn encode_and_hash(fields: &mut Vec<u8>, kind: &call::Kind) -> u64 {
     match PlainAppend::of(kind) {
         Some(append) => append.encode(fields),
         None => {
