@@ -54,7 +54,9 @@ async def main():
         await client.send("alice", "secret")
         await client.delete("alice", force=True)
         began = time.time()
-        erased = await asyncio.to_thread(cluster.cli, "cluster", "erase", "--ignore-backups", "--timeout", "45s")
+        erased = await asyncio.to_thread(
+            cluster.cli, "cluster", "erase", "--ignore-backups", "--timeout", "45s"
+        )
         say(erased.stdout.strip(), erased.stderr.strip().rpartition("\n")[2])
         judge(
             erased.returncode == 0,

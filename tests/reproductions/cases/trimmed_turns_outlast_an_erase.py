@@ -104,7 +104,9 @@ async def main():
             require(await turns.trim("chat", time.time() - between) == 1, "The first turn was not trimmed.")
         require(SECRET not in str(await turns.read("chat")), "The turn is still read.")
         await asyncio.sleep(5)
-        erased = await asyncio.to_thread(cluster.cli, "cluster", "erase", "--ignore-backups", "--timeout", "40s")
+        erased = await asyncio.to_thread(
+            cluster.cli, "cluster", "erase", "--ignore-backups", "--timeout", "40s"
+        )
         say(erased.stdout.strip(), erased.stderr.strip())
         files = files_that_open(cluster, packs)
         judge(
