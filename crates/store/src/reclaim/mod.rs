@@ -97,7 +97,8 @@ impl Reclaimer {
                 continue;
             }
             self.sizes.invalidate(segment);
-            let is_pinned = backed_up.as_ref().is_some_and(|it| it.segments.contains_key(&segment));
+            let is_pinned = backed_up.as_ref().is_some_and(|it| it.segments.contains_key(&segment))
+                || self.has_room_for_transfers && exports.pins(segment);
             if is_pinned || !segment.is_kept() && wanted.is_some_and(|first| segment >= first) {
                 self.agenda.defer(segment, catalog.version, catalog.now());
             } else if let Some(survivors) = self.consider(parts, kept, segment, haul.bytes(), done)? {

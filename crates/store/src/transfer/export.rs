@@ -185,6 +185,16 @@ impl Exports {
         open.iter().filter(|open| is_followed(&open.space)).map(|open| open.replay_from).min()
     }
 
+    /// Whether the checkpoint of an export that is still sending has this segment.
+    pub fn pins(&self, segment: crate::segments::SegmentId) -> bool {
+        let table = self.table.lock();
+        table.open.iter().any(|open| {
+            open.progress.try_lock().is_none_or(|it| {
+                it.source.as_ref().is_some_and(|source| source.view.catalog.segments.contains_key(&segment))
+            })
+        })
+    }
+
     /// Whether no export is under way or has been lately.
     pub fn is_empty(&self) -> bool {
         self.table.lock().open.is_empty()
