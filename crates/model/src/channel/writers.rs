@@ -39,6 +39,13 @@ fn add(parts: &mut Vec<(SubjectId, u64)>, subject: SubjectId, bytes: u64) {
     }
 }
 
+fn keep_latest(parts: &mut [(SubjectId, u64)], mut bytes: u64) {
+    for (_, part) in parts.iter_mut().rev() {
+        *part = bytes.min(*part);
+        bytes -= *part;
+    }
+}
+
 impl Writers {
     #[inline]
     pub fn is_only(&self, subject: SubjectId) -> bool {
@@ -112,12 +119,22 @@ impl Record {
             Writers::One(only) => vec![(only, before)],
             Writers::Several(parts) => parts.into_vec(),
         };
-        let sum = total(&parts);
-        if sum != before {
-            parts.iter_mut().for_each(|(_, part)| *part = scaled(*part, sum, before));
+        keep_latest(&mut parts, before);
+        match parts.last_mut() {
+            Some((last, part)) if *last == subject => *part += bytes,
+            _ => parts.push((subject, bytes)),
         }
-        add(&mut parts, subject, bytes);
         parts.retain(|&(_, part)| part > 0);
+        // The least stretch joins a later one of its writer's.
+        let later = |parts: &[(SubjectId, u64)], at: usize| (at + 1..parts.len()).find(|&it| parts[it].0 == parts[at].0);
+        if parts.len() > MAX_WRITERS
+            && let Some(least) =
+                (0..parts.len()).filter(|&at| later(&parts, at).is_some()).min_by_key(|&at| parts[at].1)
+            && let Some(next) = later(&parts, least)
+        {
+            parts[next].1 += parts[least].1;
+            parts.remove(least);
+        }
         if parts.iter().filter(|(writer, _)| *writer != NOBODY).count() > MAX_WRITERS {
             let others = (0..parts.len()).filter(|&at| ![NOBODY, subject].contains(&parts[at].0));
             let least = others.min_by_key(|&at| parts[at].1).expect("there are many");
@@ -137,8 +154,10 @@ impl Record {
             Writers::One(subject) => (Some((*subject, bytes)), &[][..]),
             Writers::Several(parts) => (None, &parts[..]),
         };
-        let sum = total(parts);
-        let parts = parts.iter().map(move |&(subject, part)| (subject, scaled(part, sum, bytes)));
+        let mut parts = parts.to_vec();
+        keep_latest(&mut parts, self.retained_bytes());
+        let sum = total(&parts);
+        let parts = parts.into_iter().map(move |(subject, part)| (subject, scaled(part, sum, bytes)));
         only.into_iter().chain(parts).filter(|&(subject, _)| subject != NOBODY)
     }
 }
