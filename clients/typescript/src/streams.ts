@@ -144,6 +144,7 @@ export function append(
     expectedLife: 0n,
     removes: new Uint8Array(),
     notAfter: 0n,
+    notDeletedSince: 0n,
     effects: undefined,
     form: formOf(options),
     order: short("an order", order, 0),
