@@ -56,19 +56,13 @@ pub struct Origin {
     instant: Instant,
     /// The same on the cluster's clock, erring late, so that a deletion which came before the call is never held against it.
     time: Option<u64>,
-    /// When a repeat of the call would no longer be taken for as old as this one.
-    fresh_from: Instant,
 }
 
 impl Origin {
     pub fn of_call(io: &Io, conversation: &str, made_at: Instant) -> Origin {
         let queues = io.queues();
         let freeze = queues.freeze.as_ref().filter(|it| !it.has_deleted(conversation));
-        Origin {
-            instant: freeze.map_or(made_at, |it| it.began.min(made_at)),
-            time: None,
-            fresh_from: freeze.map_or(made_at, |it| it.woken_by),
-        }
+        Origin { instant: freeze.map_or(made_at, |it| it.began.min(made_at)), time: None }
     }
 
     /// Whether it is too soon for a repeat to have been stored and deleted, and for the conversation to have begun again.
@@ -101,13 +95,16 @@ impl Origin {
     pub fn not_deleted_since(&self) -> u64 {
         self.time.unwrap_or(0)
     }
+}
 
-    /// Makes the leader's refusal into one that asks for a repeat, and holds it back until a repeat would get in.
-    pub async fn explain(&self, io: &Io, failure: Failure) -> Failure {
-        if !matches!(&failure, Failure::Refused(error) if error.code() == Code::NoSuchChannel) {
-            return failure;
-        }
-        io.sleep(self.fresh_from.min(io.deadline()).saturating_duration_since(io.now())).await;
-        refused(Code::Overloaded, format!("{}; send it again if it is still wanted", failure.error().message))
+/// Makes the leader's refusal into one that asks for a repeat, and holds it back until a repeat would get in.
+pub async fn explain(io: &Io, failure: Failure) -> Failure {
+    if !matches!(&failure, Failure::Refused(error) if error.code() == Code::NoSuchChannel) {
+        return failure;
     }
+    let woken_by = io.queues().freeze.as_ref().map(|it| it.woken_by);
+    if let Some(woken_by) = woken_by {
+        io.sleep(woken_by.min(io.deadline()).saturating_duration_since(io.now())).await;
+    }
+    refused(Code::Overloaded, format!("{}; send it again if it is still wanted", failure.error().message))
 }

@@ -16,7 +16,7 @@ use runnel_proto::{Code, Position};
 use serde::Deserialize;
 use serde_json::Value;
 
-use super::lateness::Origin;
+use super::lateness::{self, Origin};
 use super::{Conversation, GONE, Want, index, removal};
 use crate::io::{outgoing, refused, unless};
 use crate::json::{Json, Object};
@@ -288,7 +288,7 @@ pub async fn send(topic: Topic, message: Message, made_at: Instant) -> Outcome<(
     let (io, mut origin) = (topic.io.clone(), Origin::of_call(&topic.io, &message.conversation, made_at));
     match store(topic, message, &mut origin).await {
         Ok(()) => Ok(()),
-        Err(failure) => Err(origin.explain(&io, failure).await),
+        Err(failure) => Err(lateness::explain(&io, failure).await),
     }
 }
 
