@@ -389,7 +389,7 @@ async def test_an_index_keeps_no_deleted_name(
         await turns.list("ada/")
         await until(is_clean)
     elif way == "erasure":
-        command = [PROGRAM, "cluster", "erase", "--ignore-backups"]
+        command = [PROGRAM, "cluster", "erase"]
         await asyncio.to_thread(subprocess.check_call, command, env=cluster.environment())
     assert await is_clean() and await titles(turns) == [("ada/kept", "Question 0")]
 
@@ -721,7 +721,7 @@ async def test_a_list_marks_no_other_index_than_it_has_checked(
 
 
 async def erase(cluster: Cluster) -> int:
-    command = [PROGRAM, "cluster", "erase", "--ignore-backups", "--json"]
+    command = [PROGRAM, "cluster", "erase", "--json"]
     answer = await asyncio.to_thread(subprocess.check_output, command, env=cluster.environment())
     return int(json.loads(answer)["erased_before"])
 

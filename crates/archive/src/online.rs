@@ -111,7 +111,7 @@ fn note(
 ) -> Result<Manifest, Error> {
     let then = &manifest.cluster;
     let now = set_backed_up_at(then.backed_up_at.saturating_add(1));
-    // Whoever has ordered an erasure until now may have known of no archive.
+    // Until now, no erasure has asked for an archive.
     if then.backed_up_at == 0 && now.as_ref().is_none_or(|now| now.erase_before != then.erase_before) {
         let why = match now {
             Some(_) => "an erasure has been ordered meanwhile",

@@ -29,12 +29,12 @@ def run(*words):
 run("topic", "create", "chat", "--history", "90d", "--idle", "90d")
 run("send", "-t", "chat", "chat-1", "hello")
 run("consume", "-t", "chat", "chat-1", "-n", "1")
-run("cluster", "erase", "--ignore-backups")  # It takes a checkpoint, from which packs are made.
+run("cluster", "erase")  # It takes a checkpoint, from which packs are made.
 run("cluster", "set", "--cold-after", "100ms")
 run("cluster", "set", "--bucket", "s3://bucket/history")
 for _ in range(2):
     time.sleep(1.5)
-    run("cluster", "erase", "--ignore-backups")
+    run("cluster", "erase")
 run("backup", "--to", archive, *key)
 copies = glob.glob(f"{archive}/backups/*/*.cold")
 require(copies, "The backup has no pack.")

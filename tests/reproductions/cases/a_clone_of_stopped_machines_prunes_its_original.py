@@ -42,12 +42,12 @@ def restart(*nodes: int) -> None:
 
 def make_pack() -> None:
     # An erase takes a checkpoint, from which packs are made.
-    run("send c precious --topic chat", "cluster erase --ignore-backups")
+    run("send c precious --topic chat", "cluster erase")
     end = time.time() + 90
     while not bucket.packs():
         require(time.time() < end, "No pack was written.")
         time.sleep(0.2)
-    run("cluster erase --ignore-backups")
+    run("cluster erase")
 
 
 def prunes(*options: str) -> bool:

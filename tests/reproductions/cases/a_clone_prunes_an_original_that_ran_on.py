@@ -22,7 +22,7 @@ for words in (
     "topic set chat --remove-group default",
     "send c precious --topic chat",
     # An erase takes a checkpoint, from which packs are made.
-    "cluster erase --ignore-backups",
+    "cluster erase",
     "cluster set --cold-after 100ms",
     "cluster set --bucket s3://bucket/history",
 ):
@@ -31,7 +31,7 @@ end = time.time() + 60
 while not (packs := bucket.packs()):
     require(time.time() < end, "No pack was written.")
     time.sleep(0.2)
-cluster.cli("cluster", "erase", "--ignore-backups", check=True)
+cluster.cli("cluster", "erase", check=True)
 
 # The clone has the original's path, address and inode, in namespaces of its own. The original goes on.
 data, original = cluster.data(1), cluster.processes[1]

@@ -53,7 +53,7 @@ require(
 )
 
 with ThreadPoolExecutor() as pool:
-    erasing = pool.submit(cluster.cli, "cluster", "erase", "--ignore-backups", "--timeout", "100s")
+    erasing = pool.submit(cluster.cli, "cluster", "erase", "--timeout", "100s")
     # Any use keeps the shards' time going.
     for _ in range(22):
         cluster.cli("channel", "list", "--topic", "jobs")

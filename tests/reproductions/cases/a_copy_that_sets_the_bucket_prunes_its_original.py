@@ -34,11 +34,11 @@ run("send", "c", "precious", "--topic", "chat")
 if not CONTROL:
     go_on_with("data", copy=True)
 # An erase brings a checkpoint, to pack from.
-run("cluster", "erase", "--ignore-backups", "--timeout", "30s")
+run("cluster", "erase", "--timeout", "30s")
 run("cluster", "set", "--cold-after", "100ms")
 run("cluster", "set", "--bucket", "s3://bucket/history")
 time.sleep(3)
-run("cluster", "erase", "--ignore-backups", "--timeout", "30s")
+run("cluster", "erase", "--timeout", "30s")
 require(bucket.packs(), "No pack was written.")
 
 go_on_with("copy", copy=CONTROL)

@@ -29,7 +29,7 @@ async def main() -> None:
     client, _ = await connect(cluster)
     for first in range(0, len(NAMES), 2000):
         await asyncio.gather(*(client.send(it, bytes(50), timeout=30) for it in NAMES[first : first + 2000]))
-    await asyncio.to_thread(cluster.cli, "cluster", "erase", "--ignore-backups")
+    await asyncio.to_thread(cluster.cli, "cluster", "erase")
     await asyncio.sleep(3)
     cluster.kill(1, 2, 3, sig=signal.SIGTERM)
     await asyncio.to_thread(cluster.found)

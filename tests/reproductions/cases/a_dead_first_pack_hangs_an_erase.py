@@ -36,7 +36,7 @@ run("topic", "set", "chat", "--remove-group", "default")
 for number in range(60):
     run("send", f"alice/{number}", "hello", "--topic", "chat")
 # An erase brings a checkpoint, to pack from.
-run("cluster", "erase", "--ignore-backups")
+run("cluster", "erase")
 bucket.interfere = interfere
 run("cluster", "set", "--cold-after", "100ms")
 run("cluster", "set", "--bucket", "s3://bucket/history")
@@ -49,7 +49,7 @@ ending.start()
 if CONTROL:
     ending.join()
 began = time.time()
-erased = cluster.cli("cluster", "erase", "--ignore-backups", "--timeout", os.environ.get("WAIT", "40s"))
+erased = cluster.cli("cluster", "erase", "--timeout", os.environ.get("WAIT", "40s"))
 say(erased.stdout.strip()[-600:], erased.stderr.strip()[-600:])
 judge(
     erased.returncode == 0,

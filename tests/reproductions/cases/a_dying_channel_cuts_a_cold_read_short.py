@@ -22,14 +22,14 @@ async def main():
     run = lambda *words: asyncio.to_thread(cluster.cli, *words, check=True)
     client = await runnel.Client(cluster.servers, timeout=30)
     await client.append("c", ["old"] * 40, topic="streams")
-    await run("cluster", "erase", "--ignore-backups")
+    await run("cluster", "erase")
     await run("cluster", "set", "--cold-after", "100ms")
     await run("cluster", "set", "--bucket", "s3://bucket/history")
     await asyncio.sleep(2)
     require(bucket.packs(), "No pack was written.")
     await run("cluster", "set", "--cold-after", "never")
     await client.append("c", ["new"] * 40, topic="streams")
-    await run("cluster", "erase", "--ignore-backups")
+    await run("cluster", "erase")
     # The leader must not have the messages in memory.
     cluster.kill(*cluster.ids)
     await asyncio.to_thread(cluster.found)
@@ -40,7 +40,7 @@ async def main():
     await asyncio.sleep(0.3)
     if not CONTROL:
         await client.delete("c", topic="streams")
-    await run("cluster", "erase", "--ignore-backups")
+    await run("cluster", "erase")
     require(not read.done(), "The read did not wait for the bucket.")
     bucket.failure = None
     try:

@@ -36,13 +36,13 @@ async def main() -> None:
         require(await comes_to(turns, "chat", ["completed"] * 2, 30), "A turn was not answered.")
         serving.cancel()
         # An erase takes a checkpoint, from which packs are made.
-        for words in ("erase --ignore-backups", "set --cold-after 100ms", "set --bucket s3://bucket/history"):
+        for words in ("erase", "set --cold-after 100ms", "set --bucket s3://bucket/history"):
             await asyncio.to_thread(cluster.cli, "cluster", *words.split(), check=True)
         end = time.time() + 60
         while not bucket.packs():
             require(time.time() < end, "No pack was written.")
             await asyncio.sleep(0.2)
-        for words in ("erase --ignore-backups", "set --cold-after 15min"):
+        for words in ("erase", "set --cold-after 15min"):
             await asyncio.to_thread(cluster.cli, "cluster", *words.split(), check=True)
 
         if os.environ.get("CONTROL") != "1":

@@ -31,10 +31,10 @@ async def main() -> None:
         await turns.send("ada/waiting", "ask")
         require(await comes_to(turns, "ada/waiting", ["completed", "waiting"], 30), "The turn does not wait.")
         await turns.send("ada/other", "first")
-        for words in ("erase --ignore-backups", "set --cold-after 100ms", "set --bucket s3://bucket/history"):
+        for words in ("erase", "set --cold-after 100ms", "set --bucket s3://bucket/history"):
             await asyncio.to_thread(cluster.cli, "cluster", *words.split(), check=True)
         require(await until(bucket.packs, 60), "No pack was written.")
-        await asyncio.to_thread(cluster.cli, "cluster", "erase", "--ignore-backups", check=True)
+        await asyncio.to_thread(cluster.cli, "cluster", "erase", check=True)
 
         bucket.failure = None if os.environ.get("CONTROL") else (503, b"")
         rivals = [await Turns.open(await runnel.Client(cluster.servers)) for _ in range(22)]

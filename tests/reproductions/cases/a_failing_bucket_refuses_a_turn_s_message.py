@@ -33,7 +33,7 @@ async def main():
         require(await comes_to(turns, "chat", ["completed"], 20), "The first turn was not answered.")
         # An erase brings a checkpoint, to pack from.
         await asyncio.sleep(1)
-        await run("cluster", "erase", "--ignore-backups")
+        await run("cluster", "erase")
         await run("cluster", "set", "--cold-after", "100ms")
         await run("cluster", "set", "--bucket", "s3://bucket/history")
         await asyncio.sleep(12)

@@ -46,13 +46,13 @@ async def main() -> None:
             await turns.send(name, "ask", id="second")
             require(await comes_to(turns, name, ["completed", "waiting"], 30), "A turn does not wait.")
         # An erase takes a checkpoint, from which packs are made.
-        for words in ("erase --ignore-backups", "set --cold-after 100ms", "set --bucket s3://bucket/history"):
+        for words in ("erase", "set --cold-after 100ms", "set --bucket s3://bucket/history"):
             await asyncio.to_thread(cluster.cli, "cluster", *words.split(), check=True)
         end = time.time() + 60
         while not bucket.packs():
             require(time.time() < end, "No pack was written.")
             await asyncio.sleep(0.2)
-        await asyncio.to_thread(cluster.cli, "cluster", "erase", "--ignore-backups", check=True)
+        await asyncio.to_thread(cluster.cli, "cluster", "erase", check=True)
         serving.cancel()
         await asyncio.wait([serving])
 

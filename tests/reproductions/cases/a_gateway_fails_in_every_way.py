@@ -51,7 +51,7 @@ def converse(name: str) -> None:
     run("consume", "-t", "chat", name, "-n", "1")
     # An erase takes a checkpoint, from which packs are made, and removes what has moved from the disks.
     for _ in range(2):
-        run("cluster", "erase", "--ignore-backups")
+        run("cluster", "erase")
         time.sleep(2)
 
 
@@ -72,7 +72,7 @@ end = time.time() + 60
 while "keeps 1," not in cluster.cli("cluster", "prune-bucket", "--dry-run").stdout:
     require(time.time() < end, "No pack was written.")
     time.sleep(0.5)
-run("cluster", "erase", "--ignore-backups")
+run("cluster", "erase")
 damaged = []
 for number, rule in enumerate(FAILURES):
     nginx = gateway(rule, nginx)

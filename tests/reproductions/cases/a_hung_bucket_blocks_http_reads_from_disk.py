@@ -57,7 +57,7 @@ async def main():
         await asyncio.gather(*[client.send(name, "old", topic="chat") for name in OLD])
         # An erase brings a checkpoint, to pack from.
         await asyncio.sleep(1)
-        await run("cluster", "erase", "--ignore-backups")
+        await run("cluster", "erase")
         await run("cluster", "set", "--cold-after", "100ms")
         await run("cluster", "set", "--bucket", "s3://bucket/history")
         await asyncio.sleep(12)

@@ -62,7 +62,7 @@ async def main():
             busy.cancel()
         await asyncio.sleep(20)
         gone = [name for name in names if not await turns.read(name)]
-        await asyncio.to_thread(cluster.cli, "cluster", "erase", "--ignore-backups", check=True)
+        await asyncio.to_thread(cluster.cli, "cluster", "erase", check=True)
         files = b"".join(content for _, content in contents(*map(cluster.disk, cluster.ids)))
         stored = [name for name in gone if name.split("/")[1].encode() in files]
         index = lambda name: (

@@ -52,9 +52,7 @@ async def main() -> None:
 
         began = time.time()
         erasing = asyncio.create_task(
-            asyncio.to_thread(
-                cluster.cli, "cluster", "erase", "--ignore-backups", "--timeout", "150s", check=True
-            )
+            asyncio.to_thread(cluster.cli, "cluster", "erase", "--timeout", "150s", check=True)
         )
         while not all(
             node["erasure"]["erased_before"] > began * 1000

@@ -19,7 +19,7 @@ for words in (
     "topic set chat --remove-group default",
     "send c precious --topic chat",
     # An erase takes a checkpoint, from which packs are made.
-    "cluster erase --ignore-backups",
+    "cluster erase",
     "cluster set --cold-after 100ms",
     "cluster set --bucket s3://bucket/history",
 ):
@@ -28,7 +28,7 @@ end = time.time() + 60
 while not (packs := bucket.packs()):
     require(time.time() < end, "No pack was written.")
     time.sleep(0.2)
-cluster.cli("cluster", "erase", "--ignore-backups", check=True)
+cluster.cli("cluster", "erase", check=True)
 time.sleep(6)
 
 # With the same path and this very file, nothing on the machine tells the clone from its original.

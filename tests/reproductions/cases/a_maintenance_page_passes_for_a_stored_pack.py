@@ -45,7 +45,7 @@ for status in [303, 200]:
     for name in names:
         run("send", "-t", "chat", name, name)
         run("consume", "-t", "chat", name, "-n", "1")
-    run("cluster", "erase", "--ignore-backups")  # It takes a checkpoint, from which packs are made.
+    run("cluster", "erase")  # It takes a checkpoint, from which packs are made.
 
     maintenance, turned_away, end = status, [], time.time() + 30
     run("cluster", "set", "--cold-after", "100ms")
@@ -55,7 +55,7 @@ for status in [303, 200]:
     time.sleep(2)
     maintenance = None
     time.sleep(5)
-    run("cluster", "erase", "--ignore-backups")
+    run("cluster", "erase")
     reads = {name: cluster.cli("read", "-t", "chat", name, "--raw") for name in names}
     failures = [read.stderr.strip() for name, read in reads.items() if read.stdout.strip() != name]
     say(

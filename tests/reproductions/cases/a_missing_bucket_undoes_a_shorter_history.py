@@ -29,12 +29,12 @@ async def main():
         await asyncio.sleep(HISTORY * 1.25)
         await client.send("c", "new", topic="chat")
         # An erase brings a checkpoint, to pack from.
-        await run("cluster", "erase", "--ignore-backups")
+        await run("cluster", "erase")
         await run("cluster", "set", "--cold-after", "100ms")
         await run("cluster", "set", "--bucket", "s3://bucket/history")
         await asyncio.sleep(2)
         require(bucket.packs(), "No pack was written.")
-        await run("cluster", "erase", "--ignore-backups")
+        await run("cluster", "erase")
 
         bucket.failure = (503, b"") if CONTROL else (404, b"<Error><Code>NoSuchBucket</Code></Error>")
         change = client.admin.set_topic("chat", history=HISTORY, timeout=30)

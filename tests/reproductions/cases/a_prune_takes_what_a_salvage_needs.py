@@ -44,7 +44,7 @@ async def main():
         await turns.send("chat", "second")
         await asyncio.sleep(2)
         serving.cancel()
-        await run("cluster", "erase", "--ignore-backups")
+        await run("cluster", "erase")
         await run("cluster", "set", "--cold-after", "100ms")
         await run("cluster", "set", "--bucket", "s3://bucket/history")
         await await_packs(1)

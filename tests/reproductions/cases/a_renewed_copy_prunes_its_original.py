@@ -33,11 +33,11 @@ run("topic", "create", "chat", "--history", "90d", "--idle", "90d")
 run("topic", "set", "chat", "--remove-group", "default")
 run("send", "c", "precious", "--topic", "chat")
 # An erase brings a checkpoint, to pack from.
-run("cluster", "erase", "--ignore-backups")
+run("cluster", "erase")
 run("cluster", "set", "--cold-after", "100ms")
 run("cluster", "set", "--bucket", "s3://bucket/history")
 time.sleep(3)
-run("cluster", "erase", "--ignore-backups")
+run("cluster", "erase")
 require(bucket.packs(), "No pack was written.")
 cluster.kill(*cluster.ids, sig=signal.SIGTERM)
 for node in cluster.ids:

@@ -38,10 +38,10 @@ async def main() -> None:
         await send_parked_poison(client, turns, "c")
         require(await until(is_parked, 90), "The turn was not parked.")
         # An erase takes a checkpoint, from which packs are made.
-        for words in ("erase --ignore-backups", "set --cold-after 100ms", "set --bucket s3://bucket/history"):
+        for words in ("erase", "set --cold-after 100ms", "set --bucket s3://bucket/history"):
             await asyncio.to_thread(cluster.cli, "cluster", *words.split(), check=True)
         require(await until(bucket.packs, 60), "No pack was written.")
-        await asyncio.to_thread(cluster.cli, "cluster", "erase", "--ignore-backups", check=True)
+        await asyncio.to_thread(cluster.cli, "cluster", "erase", check=True)
 
         before = fleet.deaths
         if os.environ.get("SLOW"):

@@ -34,7 +34,7 @@ with ThreadPoolExecutor() as threads:
         cluster.kill(1, sig=signal.SIGTERM)
         cluster.found()
     cluster.cli("channel", "purge", "alice/", "--force", check=True)
-    erase = threads.submit(cluster.cli, "cluster", "erase", "--ignore-backups", "--timeout", "180s")
+    erase = threads.submit(cluster.cli, "cluster", "erase", "--timeout", "180s")
     wait([erase], int(os.environ.get("HOLD", 20)))
     may_go_on.set()
 erased, taken = erase.result(), backup.result()

@@ -15,7 +15,7 @@ cluster = founded_by_init(4, shards=1)
 require(sorted(cluster.status()["shards"][1]["nodes"]) == [1, 2, 3], "The shard is on other nodes.")
 cluster.cli("send", "chat", "hello", check=True)
 # This brings a checkpoint, so that none is due in the next seconds.
-cluster.cli("cluster", "erase", "--ignore-backups", check=True)
+cluster.cli("cluster", "erase", check=True)
 cluster.kill(2)
 cluster.cli("node", "drain", addr(3), "--no-wait", check=True)
 end = time.time() + 20

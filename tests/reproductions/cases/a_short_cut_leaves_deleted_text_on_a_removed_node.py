@@ -28,7 +28,7 @@ while 5 not in cluster.down():
     require(time.time() < end, "Node 5 did not stop.")
     time.sleep(0.2)
 say(cluster.log(5, 2))
-say(cluster.cli("cluster", "erase", "--ignore-backups", check=True).stdout)
+say(cluster.cli("cluster", "erase", check=True).stdout)
 cluster.show_status()
 files = files_with("CANARY", *map(cluster.disk, cluster.ids))
 judge(not files, f"After `node remove` and `cluster erase`, the deleted text is in {files or 'no file'}.")

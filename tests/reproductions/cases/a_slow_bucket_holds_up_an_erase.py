@@ -37,7 +37,7 @@ async def main():
         await asyncio.sleep(2)
         serving.cancel()
         # An erase brings a checkpoint, to pack from.
-        await run("cluster", "erase", "--ignore-backups")
+        await run("cluster", "erase")
         await run("cluster", "set", "--cold-after", "100ms")
         await run("cluster", "set", "--bucket", "s3://bucket/history")
         await asyncio.sleep(2)
@@ -45,7 +45,7 @@ async def main():
         await run("cluster", "set", "--cold-after", "never")
         for name in NAMES:
             require(await turns.trim(name, time.time() - between) == 1, "A turn was not trimmed.")
-        await run("cluster", "erase", "--ignore-backups")
+        await run("cluster", "erase")
 
         if not CONTROL:
             bucket.interfere = lambda request: request.command == "GET" and time.sleep(3)
@@ -54,9 +54,7 @@ async def main():
         await client.send("alice", "secret")
         await client.delete("alice", force=True)
         began = time.time()
-        erased = await asyncio.to_thread(
-            cluster.cli, "cluster", "erase", "--ignore-backups", "--timeout", "45s"
-        )
+        erased = await asyncio.to_thread(cluster.cli, "cluster", "erase", "--timeout", "45s")
         say(erased.stdout.strip(), erased.stderr.strip().rpartition("\n")[2])
         judge(
             erased.returncode == 0,

@@ -17,7 +17,7 @@ for words in (
     "topic create chat --history 90d --idle 90d",
     "topic set chat --remove-group default",
     "send c old --topic chat",
-    "cluster erase --ignore-backups",
+    "cluster erase",
     "cluster set --cold-after 100ms",
     "cluster set --bucket s3://bucket/history",
 ):

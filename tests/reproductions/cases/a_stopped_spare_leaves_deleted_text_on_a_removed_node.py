@@ -40,7 +40,7 @@ while 1 not in cluster.down():
 say(cluster.log(1, 2))
 cluster.allow_exit(5, 5, "removed")
 cluster.cli("node", "remove", 5, check=True)
-say(cluster.cli("cluster", "erase", "--ignore-backups", check=True).stdout)
+say(cluster.cli("cluster", "erase", check=True).stdout)
 cluster.show_status()
 files = files_with("CANARY", *map(cluster.disk, cluster.ids))
 judge(not files, f"After `node remove` and `cluster erase`, the deleted text is in {files or 'no file'}.")

@@ -39,7 +39,7 @@ def main() -> None:
         require(time.time() < end, "Node 1 did not stop.")
         time.sleep(0.2)
     say(cluster.log(1, 2))
-    say(cluster.cli("cluster", "erase", "--ignore-backups", check=True).stdout)
+    say(cluster.cli("cluster", "erase", check=True).stdout)
     files = files_with("CANARY", *map(cluster.disk, cluster.ids))
     judge(not files, f"After `node remove` and `cluster erase`, the deleted text is in {files or 'no file'}.")
 

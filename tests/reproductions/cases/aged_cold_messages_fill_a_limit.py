@@ -28,7 +28,7 @@ async def main():
         await asyncio.sleep(HISTORY * 1.25)
         await client.send("c", "y" * 2000, topic="chat")
         # An erase brings a checkpoint, to pack from.
-        await run("cluster", "erase", "--ignore-backups")
+        await run("cluster", "erase")
         if not CONTROL:
             await run("cluster", "set", "--cold-after", "100ms")
             await run("cluster", "set", "--bucket", "s3://bucket/history")

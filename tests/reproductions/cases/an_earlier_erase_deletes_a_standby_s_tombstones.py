@@ -47,7 +47,7 @@ async def main():
     require(await until(has_gone, 20), "The deletion was not copied.")
     program = BIN if os.environ.get("CONTROL") else os.environ["EARLIER"]
     erased = await asyncio.to_thread(
-        subprocess.run, [program, "cluster", "erase", "--ignore-backups", "--servers", standby.servers]
+        subprocess.run, [program, "cluster", "erase", "--servers", standby.servers]
     )
     require(erased.returncode == 0, "The erasure failed.")
     await there.import_(batches[0])

@@ -47,7 +47,7 @@ async def main() -> None:
             await client.send(f"alice/{n}", SECRET * 20)
     require(files(), "The text was never stored.")
     cluster.cli("channel", "purge", "alice/", "--force", check=True)
-    result = cluster.cli("cluster", "erase", "--ignore-backups", "--timeout", "20s")
+    result = cluster.cli("cluster", "erase", "--timeout", "20s")
     say(result.stdout, result.stderr)
     await asyncio.sleep(5)
     cluster.show_status()

@@ -34,7 +34,7 @@ with ThreadPoolExecutor() as threads:
         may_go_on.set()
         backup.result()
     cluster.cli("channel", "purge", "alice/", "--force", check=True)
-    erase = threads.submit(cluster.cli, "cluster", "erase", "--ignore-backups", "--timeout", "90s")
+    erase = threads.submit(cluster.cli, "cluster", "erase", "--timeout", "90s")
     time.sleep(5)
     may_go_on.set()
 erased = erase.result()

@@ -66,7 +66,7 @@ async def main():
             require(await turns.trim(name, 1) == 1, "A turn was not trimmed.")
         # The copies of the answers expire meanwhile.
         await asyncio.sleep(25)
-        await asyncio.to_thread(cluster.cli, "cluster", "erase", "--ignore-backups", check=True)
+        await asyncio.to_thread(cluster.cli, "cluster", "erase", check=True)
         copies = sum(
             content.count(SECRET.encode()) for _, content in contents(*map(cluster.disk, cluster.ids))
         )

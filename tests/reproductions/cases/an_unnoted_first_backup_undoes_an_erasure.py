@@ -32,7 +32,7 @@ with ThreadPoolExecutor() as threads:
     cluster.kill(1, sig=signal.SIGTERM)
     cluster.found()
     cluster.cli("channel", "purge", "alice/", "--force", check=True)
-    erased = cluster.cli("cluster", "erase", "--ignore-backups", "--timeout", "60s")
+    erased = cluster.cli("cluster", "erase", "--timeout", "60s")
     if not os.environ.get("CONTROL"):
         cluster.kill(1, sig=signal.SIGTERM)
     may_go_on.set()

@@ -61,7 +61,7 @@ async def main():
             not any([(await client.inspect(name, topic="turns")).exists for name in everything]),
             "A conversation is still there.",
         )
-        await asyncio.to_thread(cluster.cli, "cluster", "erase", "--ignore-backups", check=True)
+        await asyncio.to_thread(cluster.cli, "cluster", "erase", check=True)
         files = b"".join(content for _, content in contents(*map(cluster.disk, cluster.ids)))
         left = {
             case: sum(name.partition("/")[2].encode() in files for name in names)

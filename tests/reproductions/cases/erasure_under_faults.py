@@ -121,7 +121,7 @@ class Users:
 
     async def erase(self) -> bool:
         users = list(self.purged)
-        result = await asyncio.to_thread(self.cluster.cli, "cluster", "erase", "--ignore-backups", "--timeout", "90s")
+        result = await asyncio.to_thread(self.cluster.cli, "cluster", "erase", "--timeout", "90s")
         say(f"Erasing {len(users)} users ended with {result.returncode}.", result.stderr[-300:] if result.returncode else "")
         if users and not result.returncode:
             self.erased, traces = users, await self.traces(users)

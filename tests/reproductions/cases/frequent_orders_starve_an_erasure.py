@@ -26,7 +26,7 @@ async def main():
         await client.send(f"{user}/chat", text)
         await client.delete(f"{user}/chat", force=True)
         return subprocess.Popen(
-            [BIN, "cluster", "erase", "--ignore-backups", "--servers", cluster.servers],
+            [BIN, "cluster", "erase", "--servers", cluster.servers],
             stdout=subprocess.DEVNULL,
             stderr=subprocess.DEVNULL,
         )

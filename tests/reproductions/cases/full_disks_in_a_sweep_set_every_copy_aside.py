@@ -102,12 +102,12 @@ async def main():
                 await erase()
 
     async def erase():
-        await asyncio.to_thread(cluster.cli, "cluster", "erase", "--ignore-backups", check=True)
+        await asyncio.to_thread(cluster.cli, "cluster", "erase", check=True)
 
     async def checkpoint():
         """An order to erase brings one, unless a node is still at an earlier order."""
         await asyncio.to_thread(ask_for_checkpoints, cluster)
-        await asyncio.to_thread(cluster.cli, "cluster", "erase", "--ignore-backups", "--timeout", "1ms")
+        await asyncio.to_thread(cluster.cli, "cluster", "erase", "--timeout", "1ms")
         await asyncio.sleep(1.25)
 
     async def traffic():

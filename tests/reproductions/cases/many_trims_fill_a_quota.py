@@ -60,7 +60,7 @@ async def main() -> None:
     await run("cluster", "set", "--bucket", "s3://bucket/history")
     for _ in range(3):
         # An erase brings a checkpoint, to pack from.
-        await run("cluster", "erase", "--ignore-backups")
+        await run("cluster", "erase")
         await asyncio.sleep(3)
 
     async with runnel.Client(cluster.servers, token=token(QUOTA)) as ada:
@@ -82,7 +82,7 @@ async def main() -> None:
         require((await sends(10)).endswith("+++++"), "The subject is over its quota before the trims.")
         if not CONTROL:
             commit_and_trim(firsts)
-        _erasing = asyncio.create_task(asyncio.to_thread(cluster.cli, "cluster", "erase", "--ignore-backups"))
+        _erasing = asyncio.create_task(asyncio.to_thread(cluster.cli, "cluster", "erase"))
         seen = await sends(130)
     say(seen)
     judge(

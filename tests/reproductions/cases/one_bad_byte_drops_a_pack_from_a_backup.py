@@ -27,15 +27,15 @@ def read(topic, name):
 def move_to_bucket(count):
     """Gives the packs, once there are so many."""
     time.sleep(1)
-    run("cluster", "erase", "--ignore-backups")  # It takes a checkpoint, from which packs are made.
+    run("cluster", "erase")  # It takes a checkpoint, from which packs are made.
     run("cluster", "set", "--cold-after", "100ms")
     run("cluster", "set", "--bucket", "s3://bucket/history")
     end = time.time() + 25
     while len(packs := [it for it in list(bucket.objects) if it.endswith(".cold")]) < count:
         require(time.time() < end, "Too few packs were written.")
-        run("cluster", "erase", "--ignore-backups")
+        run("cluster", "erase")
     time.sleep(1)
-    run("cluster", "erase", "--ignore-backups")
+    run("cluster", "erase")
     return packs
 
 

@@ -59,7 +59,7 @@ async def main():
                 # An erase brings a checkpoint, to pack from.
                 for _ in range(2):
                     await asyncio.sleep(1)
-                    await run("cluster", "erase", "--ignore-backups")
+                    await run("cluster", "erase")
         say(f"The user has sent {TURNS * BYTES} bytes under a quota of {QUOTA}.")
         if not CONTROL:
             require(await turns.trim("chat", 0) == TURNS, "The turns were not trimmed.")

@@ -84,12 +84,12 @@ async def main():
         serving.cancel()
 
         # The conversation moves quickly, and then the cluster gets its default again. An erase brings a checkpoint, to pack from.
-        await run("cluster", "erase", "--ignore-backups")
+        await run("cluster", "erase")
         await run("cluster", "set", "--cold-after", "100ms")
         await run("cluster", "set", "--bucket", "s3://bucket/history")
         for _ in range(3):
             await asyncio.sleep(1.5)
-            await run("cluster", "erase", "--ignore-backups")
+            await run("cluster", "erase")
         await run("cluster", "set", "--cold-after", "15min")
         packs = {name: bucket.objects[name] for name in bucket.packs()}
         require(
@@ -104,9 +104,7 @@ async def main():
             require(await turns.trim("chat", time.time() - between) == 1, "The first turn was not trimmed.")
         require(SECRET not in str(await turns.read("chat")), "The turn is still read.")
         await asyncio.sleep(5)
-        erased = await asyncio.to_thread(
-            cluster.cli, "cluster", "erase", "--ignore-backups", "--timeout", "40s"
-        )
+        erased = await asyncio.to_thread(cluster.cli, "cluster", "erase", "--timeout", "40s")
         say(erased.stdout.strip(), erased.stderr.strip())
         files = files_that_open(cluster, packs)
         judge(

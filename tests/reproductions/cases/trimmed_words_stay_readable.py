@@ -60,7 +60,7 @@ async def main():
         say("Titles:", {each["name"]: each["title"] for each in await turns.list("ada/")})
         # The copies of the answers expire meanwhile.
         await asyncio.sleep(20)
-        await asyncio.to_thread(cluster.cli, "cluster", "erase", "--ignore-backups", check=True)
+        await asyncio.to_thread(cluster.cli, "cluster", "erase", check=True)
         files = b"".join(content for _, content in contents(*map(cluster.disk, cluster.ids)))
         stored = [case for case, secret in SECRETS.items() if secret.encode() in files]
         readable = [

@@ -43,7 +43,7 @@ async def main() -> None:
     for first in range(0, len(NAMES), 2000):
         await asyncio.gather(*(client.send(it, it, timeout=30) for it in NAMES[first : first + 2000]))
     # The erasure makes one table of each index, and the restart empties the caches.
-    await asyncio.to_thread(cluster.cli, "cluster", "erase", "--ignore-backups")
+    await asyncio.to_thread(cluster.cli, "cluster", "erase")
     await asyncio.sleep(3)
     cluster.kill(1, 2, 3, sig=signal.SIGTERM)
     await asyncio.to_thread(cluster.found)

@@ -6,9 +6,10 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, bail, ensure};
 use runnel_archive::Location;
 use runnel_archive::format::Names;
-use runnel_client::wire::ErasureStatus;
 use runnel_client::wire::erasure_status::{Obstacle, Stage};
+use runnel_client::wire::{Cluster, ErasureStatus};
 use runnel_client::{Client, Member, Report, Survey};
+use runnel_cluster::control::salvage::GENERATION;
 use serde_json::{Value, json};
 
 use super::connection::Connection;
@@ -42,9 +43,22 @@ pub struct Args {
     names: ErasedNames,
     #[command(flatten)]
     key: KeyFile,
-    /// Erase only the nodes' files, as for a cluster without backups. Give either this or --archive
+    /// Erase only the nodes' files, although the cluster has backups
     #[arg(long, conflicts_with = "archive")]
     ignore_backups: bool,
+}
+
+/// Fails if the cluster has backups, or may have.
+fn require_no_backups(cluster: &Cluster) -> Result<()> {
+    let doubt = match cluster.backed_up_at {
+        0 if cluster.version < GENERATION => return Ok(()),
+        0 => "a salvage or a restore may have lost the note that ",
+        _ => "",
+    };
+    bail!(
+        "{doubt}the cluster has backups, from which a restore would bring back what is erased now. Name their archive \
+         with --archive and the channels with --prefix or --channel, or add --ignore-backups"
+    )
 }
 
 pub async fn erase(
@@ -55,16 +69,14 @@ pub async fn erase(
         names.is_empty() || !archive.is_empty(),
         "--prefix, --channel and --topic say what to leave out of backups, and need --archive. They delete nothing"
     );
-    // A cluster never hears of a backup that is made of its folders or their snapshots.
-    ensure!(
-        !archive.is_empty() || ignore_backups,
-        "nothing is erased yet. If the cluster has backups, a restore would bring back what is erased now, so name their \
-         archive with --archive and the channels with --prefix or --channel. If it has none, add --ignore-backups"
-    );
     let names = if archive.is_empty() { Names::default() } else { names.require()? };
     let archives = archive.iter().map(|archive| key.locate(archive)).collect::<Result<Vec<_>>>()?;
+    let forbids_backups = archives.is_empty() && !ignore_backups;
     let began = Instant::now();
     let erase = async |client: &Client| {
+        if forbids_backups {
+            require_no_backups(&*client.describe().await?)?;
+        }
         // The nodes' files come first, since they depend on neither a bucket nor an archive.
         let cutoff = order_erasure(client).await?;
         let mut erasure = Erasure { client, connection, cutoff, unfinished: Vec::new() };
@@ -72,6 +84,10 @@ pub async fn erase(
             let Compacted { began, shortfalls } = erasure.unlist().await?;
             erasure.record(archives, names).await?;
             erasure.await_nodes().await?;
+            if forbids_backups {
+                // The nodes may have waited for the cluster's first backup.
+                require_no_backups(&*client.describe().await?)?;
+            }
             if !shortfalls.is_empty() {
                 bail!("every node has erased what was deleted, but {}", shortfalls.join(". Also, "));
             }
@@ -214,4 +230,21 @@ pub fn to_json(erasure: &ErasureStatus) -> Value {
         "total": erasure.total,
         "obstacle": erasure.obstacle().as_str_name(),
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use runnel_cluster::control::salvage::first_version;
+
+    use super::*;
+
+    #[test]
+    fn a_restored_cluster_asks_for_its_archive_although_it_has_no_note_of_a_backup() {
+        let founded = Cluster { version: 1_000, ..Cluster::default() };
+        assert!(require_no_backups(&founded).is_ok());
+        for now in [0, 1_800_000_000_000] {
+            let restored = Cluster { version: first_version(&founded, now), ..Cluster::default() };
+            assert!(require_no_backups(&restored).is_err());
+        }
+    }
 }

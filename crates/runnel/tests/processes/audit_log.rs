@@ -176,8 +176,7 @@ async fn streams_and_the_console_name_their_callers_once() {
 #[tokio::test(flavor = "multi_thread")]
 async fn an_erasure_is_ordered_again_after_its_walk_over_the_lists_even_if_that_found_nothing() {
     let guarded = Guarded::start(1, &[]);
-    for words in ["topic create chat --history forever --holds-turns true", "cluster erase --ignore-backups"]
-    {
+    for words in ["topic create chat --history forever --holds-turns true", "cluster erase"] {
         let mut command = runnel(words);
         command.env("RUNNEL_SERVERS", guarded.cluster.servers());
         command.env("RUNNEL_TOKEN", guarded.token("ops", &everything()));

@@ -51,12 +51,12 @@ async fn packed_answers(cluster: &Cluster, client: &Client) -> Vec<Vec<Message>>
         try_join_all((0..CHUNKS).map(|number| client.send("filler", chunk(ANSWERS, CHUNKS + number))))
             .await
             .unwrap();
-        cluster.run("cluster erase --ignore-backups").await.ok();
+        cluster.run("cluster erase").await.ok();
         traces(cluster, "msg_01XFDUDYJgAACzvnptvVoYE0").iter().all(|file| is_kept(file))
     })
     .await;
     client.delete("filler", true).await.unwrap();
-    cluster.run("cluster erase --ignore-backups").await.ok();
+    cluster.run("cluster erase").await.ok();
     answers
 }
 
@@ -94,7 +94,7 @@ async fn erasure_takes_trimmed_messages_and_deleted_channels_out_of_blocks_after
         commit(&client, name(answer), trimmed).await;
         client.append(name(answer), crate::effects::with(None, Some(trimmed))).await.unwrap();
     }
-    cluster.run("cluster erase --ignore-backups").await.ok();
+    cluster.run("cluster erase").await.ok();
     assert_eq!(traces(&cluster, SECRET), Vec::<PathBuf>::new());
     until("the cuts are counted", async || cluster.total("blocks_cut").await >= 3 * ANSWERS as u64).await;
 
@@ -104,7 +104,7 @@ async fn erasure_takes_trimmed_messages_and_deleted_channels_out_of_blocks_after
         assert_eq!(read[..read.len() - 1], kept[..]);
     }
     client.delete(name(0), true).await.unwrap();
-    cluster.run("cluster erase --ignore-backups").await.ok();
+    cluster.run("cluster erase").await.ok();
     assert_eq!([name(0).as_str(), "word 0."].map(|text| traces(&cluster, text).len()), [0, 0]);
     assert!(traces(&cluster, "word 1.").len() >= 3);
     cluster.assert_replicas_equal();
@@ -162,7 +162,7 @@ async fn packed_answers_move_to_a_bucket_leave_the_disks_and_read_back() {
         program::run(bucket.introduce_to(&mut set)).await.ok();
     }
     let have_left = async || {
-        cluster.run("cluster erase --ignore-backups").await.ok();
+        cluster.run("cluster erase").await.ok();
         traces(&cluster, "text-delta").is_empty()
     };
     until("the blocks have left the disks", have_left).await;

@@ -109,7 +109,7 @@ async fn history_in_a_bucket_outlasts_splits_restarts_and_an_outage_and_is_prune
     let conversations = site.fill(&client).await;
     assert_refused(client.set_bucket("s3://another").await, Code::Unsafe);
     site.operate("cluster split 1").await.ok();
-    site.operate("cluster erase --ignore-backups").await.ok();
+    site.operate("cluster erase").await.ok();
     for (node, messages) in site.cluster.nodes().zip(conversations.values()) {
         assert_eq!(site.cluster.find_in_log(node, &messages[0].body), None);
     }

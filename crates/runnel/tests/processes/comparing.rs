@@ -48,7 +48,7 @@ fn splice(folder: &Path) {
 async fn spliced(nodes: &[NodeId]) -> (Cluster, Ledger) {
     let (mut cluster, _, ledger) = set(3, 2).await;
     // An erasure ends only after a checkpoint on each node.
-    operate(&cluster, "cluster erase --ignore-backups").await.ok();
+    operate(&cluster, "cluster erase").await.ok();
     assert_eq!(end_and_compare(&mut cluster), None);
     nodes.iter().for_each(|&node| splice(&cluster.folder(node)));
     (cluster, ledger)

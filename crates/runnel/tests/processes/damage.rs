@@ -286,7 +286,7 @@ async fn a_node_that_finds_damage_keeps_the_only_copies_within_reach() {
 #[tokio::test(flavor = "multi_thread")]
 async fn what_was_set_aside_can_be_backed_up_and_restored() {
     let (mut cluster, _, ledger) = disasters::set(3, 2).await;
-    cluster.run("cluster erase --ignore-backups").await.ok();
+    cluster.run("cluster erase").await.ok();
     cluster.kill_all();
     let places = Vec::from_iter(cluster.nodes().map(|node| {
         let folder = runnel_store::Folder::lock(cluster.folder(node)).unwrap();

@@ -55,14 +55,12 @@ async fn the_command_erases_bodies_headers_and_names_under_load_and_nothing_else
     let mut ledger = Ledger::new(&client, "chat").await;
     ledger.write(&client).await;
     send_secrets(&cluster, &client, NAME).await;
-    cluster.run("cluster erase").await.failed(1, "--archive");
-    assert_eq!(cluster.description().await.erase_before, 0);
-    cluster.run("cluster erase --ignore-backups").await.ok();
+    cluster.run("cluster erase").await.ok();
     assert!(!files_with(&cluster.folder(NodeId(1)).join("index"), NAME).is_empty());
     assert_eq!(read_all(&client, NAME).await[0].body, BODY);
 
     client.delete(NAME, true).await.unwrap();
-    cluster.run("cluster erase --ignore-backups").await.ok();
+    cluster.run("cluster erase").await.ok();
     assert_erased(&cluster);
     traffic.finish().await;
     cluster.kill_all();
@@ -81,9 +79,9 @@ async fn a_trimmed_message_is_erased_although_its_topic_keeps_everything() {
     send_secrets(&cluster, &client, &channel).await;
     let secret = read_all(&client, &channel).await[0].position;
     commit(&client, &channel, secret).await;
-    cluster.run("cluster erase --ignore-backups").await.ok();
+    cluster.run("cluster erase").await.ok();
     client.append(&channel, crate::effects::with(None, Some(secret))).await.unwrap();
-    cluster.run("cluster erase --ignore-backups").await.ok();
+    cluster.run("cluster erase").await.ok();
     assert_eq!(files_with(&cluster.folder(NodeId(1)), BODY), Vec::<PathBuf>::new());
     assert_eq!(read_all(&client, &channel).await.len(), 1);
 }
@@ -115,8 +113,8 @@ async fn a_node_that_is_down_is_named_and_erases_when_it_is_back() {
     send_secrets(&cluster, &client, NAME).await;
     cluster.kill(down).unwrap();
     client.delete(NAME, true).await.unwrap();
-    cluster.run("cluster erase --ignore-backups --timeout 1s").await.failed(1, "node 3 at");
-    let mut erase = cluster.begin("cluster erase --ignore-backups");
+    cluster.run("cluster erase --timeout 1s").await.failed(1, "node 3 at");
+    let mut erase = cluster.begin("cluster erase");
     erase.read_errors_until("erases nothing while it is down");
     let others_have_erased =
         async || cluster.others(down).iter().all(|&it| secrets_on(&cluster, it).is_empty());
@@ -137,14 +135,14 @@ async fn a_deleted_topic_is_erased_where_its_shards_were_and_where_they_have_mov
     let client = cluster.client().await;
     client.create_topic(topic("patients")).await.unwrap();
     send_secrets(&cluster, &client, Channel::new(NAME).in_topic("patients")).await;
-    cluster.run("cluster erase --ignore-backups").await.ok();
+    cluster.run("cluster erase").await.ok();
     let newcomer = cluster.join().await;
     cluster.run("node drain 1").await.ok();
     let copies = files_with(&cluster.folder(newcomer), BODY);
     assert!(copies.iter().any(|file| file.extension().is_some_and(|it| it == "kept")), "{copies:?}");
 
     client.delete_topic("patients").await.unwrap();
-    cluster.run("cluster erase --ignore-backups").await.ok();
+    cluster.run("cluster erase").await.ok();
     assert_erased(&cluster);
     assert_eq!(read_all(&client, "bulk").await.len(), 40);
 }
@@ -161,7 +159,7 @@ async fn data_that_was_set_aside_is_waited_for_and_named_if_only_an_operator_may
     fs::write(cluster.folder(damaged).join("index/current"), "damaged").unwrap();
     cluster.start_node(damaged).unwrap();
 
-    let mut erase = cluster.begin("cluster erase --ignore-backups");
+    let mut erase = cluster.begin("cluster erase");
     erase.read_errors_until("has data in the folder set-aside");
     let status = cluster.run("cluster status --json").await.json();
     assert_eq!(status["nodes"][1]["erasure"]["has_set_aside"], true);

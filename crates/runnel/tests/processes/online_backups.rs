@@ -292,7 +292,7 @@ async fn what_dies_during_a_backup_is_neither_reclaimed_nor_erased_until_its_con
     let mut backup = ByHand::saved(&cluster, node).await;
 
     client.delete_topic("brief").await.unwrap();
-    let erasing = cluster.begin("cluster erase --ignore-backups");
+    let erasing = cluster.begin("cluster erase");
     let is_waiting =
         async || cluster.status(node).await.erasure.is_some_and(|it| it.obstacle() == Obstacle::Transfer);
     until("erasure waits", is_waiting).await;

@@ -217,7 +217,7 @@ async fn a_read_from_a_lost_position_is_refused_and_one_from_a_kept_or_new_posit
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_first_backup_is_taken_anew_after_an_erasure_that_knew_of_none() {
+async fn an_erasure_that_has_waited_for_the_first_backup_asks_for_its_archive() {
     let (history, store) = (History::begin(), LyingStore::start().await);
     history.send(&["alice/1"], "a secret").await;
     let ((uploads, is_uploading), (may_go_on, gate)) = (mpsc::channel(), mpsc::channel::<()>());
@@ -231,7 +231,7 @@ async fn a_first_backup_is_taken_anew_after_an_erasure_that_knew_of_none() {
     let backup = history.begin_with(&store, "backup --json --to");
     is_uploading.recv_timeout(PATIENCE).unwrap();
     history.run("channel purge alice/ --force").await.ok();
-    let erasure = history.cluster.begin("cluster erase --ignore-backups");
+    let erasure = history.cluster.begin("cluster erase");
     until("the erasure is ordered", async || history.cluster.description().await.erase_before != 0).await;
     drop(may_go_on);
     assert_eq!(
@@ -239,7 +239,8 @@ async fn a_first_backup_is_taken_anew_after_an_erasure_that_knew_of_none() {
         0,
         "after a restart, the erasure would not have waited"
     );
-    erasure.end().await.ok();
+    let ended = erasure.end().await;
+    assert!(ended.status != Some(0) && ended.stderr.contains("--archive"), "{ended:?}");
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -93,7 +93,7 @@ async fn verify_all(streams: &[Stream], client: &Client) {
 
 /// An erasure ends only after a checkpoint on each node.
 async fn checkpoint(cluster: &Cluster) {
-    cluster.run("cluster erase --ignore-backups").await.ok();
+    cluster.run("cluster erase").await.ok();
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -104,7 +104,7 @@ async fn a_channel_that_is_deleted_while_it_has_a_handle_leaves_no_name_or_body_
         let mut secret = Stream::new(format!("alice@example.com/restarts-{restarts}"));
         kept.write(&cluster, &client).await;
         // So that a checkpoint has the handle.
-        let erase = cluster.begin("cluster erase --ignore-backups").end();
+        let erase = cluster.begin("cluster erase").end();
         let stream = async {
             loop {
                 secret.write(&cluster, &client).await;
@@ -118,7 +118,7 @@ async fn a_channel_that_is_deleted_while_it_has_a_handle_leaves_no_name_or_body_
             cluster.kill_all();
             cluster.start_all();
         }
-        cluster.run("cluster erase --ignore-backups").await.ok();
+        cluster.run("cluster erase").await.ok();
         assert_eq!(secret.traces(&cluster), Vec::<PathBuf>::new());
         kept.verify(&client).await;
     }
@@ -267,7 +267,7 @@ async fn rows_outlast_losses_of_power_before_and_after_a_checkpoint() {
         [(Loss::Everything, false), (Loss::TornWrites, true), (Loss::Everything, true)]
     {
         if has_checkpoint {
-            let erase = cluster.begin("cluster erase --ignore-backups").end();
+            let erase = cluster.begin("cluster erase").end();
             tokio::join!(erase, write_all(&mut streams, &cluster, &client)).0.ok();
         }
         write_all(&mut streams, &cluster, &client).await;

@@ -319,11 +319,9 @@ async fn assert_cold_history_outlasts_a_finalize(name: &str) {
         serde_json::from_slice(&fs::read(root.path().join("answers.json")).unwrap()).unwrap();
     assert_recorded_messages(&answers).await;
     until("the upgrade is finalized", async || call("cluster finalize").await.status == Some(0)).await;
-    for step in [
-        "cluster erase --ignore-backups --timeout 50s",
-        "cluster prune-bucket --abandon-other-copies",
-        "cluster prune-bucket",
-    ] {
+    for step in
+        ["cluster erase --timeout 50s", "cluster prune-bucket --abandon-other-copies", "cluster prune-bucket"]
+    {
         run(bucket.introduce_much_later(&mut runnel(step))).await.ok();
         assert_recorded_messages(&answers).await;
     }
@@ -355,9 +353,7 @@ async fn assert_cold_history_reads_back(name: &str) {
     bucket.signal(Signal::CONT);
     // These folders are copies from another boot, so a prune needs an operator's word.
     let prune = "cluster prune-bucket --abandon-other-copies";
-    for step in
-        ["cluster status", "cluster erase --ignore-backups --timeout 50s", prune, "cluster prune-bucket"]
-    {
+    for step in ["cluster status", "cluster erase --timeout 50s", prune, "cluster prune-bucket"] {
         if step == prune {
             // The old packs are garbage once their extents have been resealed. The last step deletes them.
             let dry_run = async || {

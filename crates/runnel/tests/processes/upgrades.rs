@@ -128,7 +128,7 @@ async fn a_mixed_cluster_gets_over_kills_pauses_lost_disks_damage_and_splits() {
         let body = random_body(100);
         client.send("damaged", body.clone()).await.unwrap();
         // An erasure ends only after a checkpoint, so the start below does not meet the damage.
-        cluster.run("cluster erase --ignore-backups").await.ok();
+        cluster.run("cluster erase").await.ok();
         cluster.kill(minority).unwrap();
         assert!(cluster.damage_in_log(minority, &body) > 0);
         cluster.start_node(minority).unwrap();
