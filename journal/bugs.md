@@ -1011,3 +1011,7 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [4962](4962-a-context-lost-changes-and-references.md) A context lost changes and references.
 - [4963](4963-a-short-suspension-lost-usage.md) A short suspension lost usage.
 - [4965](4965-a-watch-began-late-and-a-caller-waited.md) A watch began late, and an A2A caller waited without a limit.
+- [4930](4930-a-woken-server-revived-a-deleted-conversation.md) A woken server revived a deleted conversation.
+- [4931](4931-new-fields-changed-a-fingerprint.md) New fields changed a call's fingerprint.
+- [4932](4932-an-erasure-passed-over-backups-of-folders.md) An erasure passed over backups of folders.
+- [4933](4933-four-bugs-that-a-second-look-left-open.md) Four bugs that a second look left open.
