@@ -413,6 +413,7 @@ export interface Event {
     | { $case: "renewed"; value: Renewed }
     | { $case: "finished"; value: Finished }
     | { $case: "slowDown"; value: Empty }
+    | { $case: "spacing"; value: number }
     | { $case: "unheard"; value: Unheard }
     | { $case: "invite"; value: Invite }
     | { $case: "backupStatus"; value: BackupStatus }
@@ -1844,6 +1845,9 @@ export const Event: MessageFns<Event> = {
       case "slowDown":
         Empty.encode(message.kind.value, writer.uint32(482).fork()).join();
         break;
+      case "spacing":
+        writer.uint32(40808).uint32(message.kind.value);
+        break;
       case "unheard":
         Unheard.encode(message.kind.value, writer.uint32(29922).fork()).join();
         break;
@@ -2023,6 +2027,14 @@ export const Event: MessageFns<Event> = {
             }
 
             message.kind = { $case: "slowDown", value: Empty.decode(reader, reader.uint32()) };
+            continue;
+          }
+          case 5101: {
+            if (tag !== 40808) {
+              break;
+            }
+
+            message.kind = { $case: "spacing", value: reader.uint32() };
             continue;
           }
           case 3740: {

@@ -154,7 +154,7 @@ class Request(_message.Message):
     def __init__(self, call: _Optional[_Union[Call, _Mapping]] = ..., credit: _Optional[_Union[Credit, _Mapping]] = ..., open: _Optional[_Union[Open, _Mapping]] = ..., hello: _Optional[_Union[Hello, _Mapping]] = ..., ping: _Optional[_Union[Empty, _Mapping]] = ..., status: _Optional[_Union[StatusRequest, _Mapping]] = ..., vouch: _Optional[_Union[Empty, _Mapping]] = ..., cluster: _Optional[_Union[Empty, _Mapping]] = ..., salvage: _Optional[_Union[_cluster_pb2.Salvage, _Mapping]] = ..., renew: _Optional[str] = ..., hung_up: _Optional[_Union[Empty, _Mapping]] = ..., unreachable: _Optional[_Union[Empty, _Mapping]] = ..., deferred: _Optional[_Union[Deferred, _Mapping]] = ..., backup_step: _Optional[_Union[_cluster_pb2.BackupStep, _Mapping]] = ..., backup_query: _Optional[_Union[_cluster_pb2.BackupQuery, _Mapping]] = ..., **kwargs) -> None: ...
 
 class Event(_message.Message):
-    __slots__ = ("answer", "delivery", "interrupt", "opened", "closed", "route", "welcome", "cluster", "cluster_diff", "pong", "status", "fatal", "newest", "placed", "offer", "rejoin", "renewed", "finished", "slow_down", "unheard", "invite", "backup_status", "backup_page")
+    __slots__ = ("answer", "delivery", "interrupt", "opened", "closed", "route", "welcome", "cluster", "cluster_diff", "pong", "status", "fatal", "newest", "placed", "offer", "rejoin", "renewed", "finished", "slow_down", "spacing", "unheard", "invite", "backup_status", "backup_page")
     ANSWER_FIELD_NUMBER: _ClassVar[int]
     DELIVERY_FIELD_NUMBER: _ClassVar[int]
     INTERRUPT_FIELD_NUMBER: _ClassVar[int]
@@ -174,6 +174,7 @@ class Event(_message.Message):
     RENEWED_FIELD_NUMBER: _ClassVar[int]
     FINISHED_FIELD_NUMBER: _ClassVar[int]
     SLOW_DOWN_FIELD_NUMBER: _ClassVar[int]
+    SPACING_FIELD_NUMBER: _ClassVar[int]
     UNHEARD_FIELD_NUMBER: _ClassVar[int]
     INVITE_FIELD_NUMBER: _ClassVar[int]
     BACKUP_STATUS_FIELD_NUMBER: _ClassVar[int]
@@ -197,11 +198,12 @@ class Event(_message.Message):
     renewed: Renewed
     finished: Finished
     slow_down: Empty
+    spacing: int
     unheard: Unheard
     invite: Invite
     backup_status: _cluster_pb2.BackupStatus
     backup_page: bytes
-    def __init__(self, answer: _Optional[_Union[Answer, _Mapping]] = ..., delivery: _Optional[_Union[Delivery, _Mapping]] = ..., interrupt: _Optional[_Union[Interrupt, _Mapping]] = ..., opened: _Optional[_Union[Opened, _Mapping]] = ..., closed: _Optional[_Union[Route, _Mapping]] = ..., route: _Optional[_Union[Route, _Mapping]] = ..., welcome: _Optional[_Union[Welcome, _Mapping]] = ..., cluster: _Optional[_Union[_cluster_pb2.Cluster, _Mapping]] = ..., cluster_diff: _Optional[_Union[_cluster_pb2.ClusterDiff, _Mapping]] = ..., pong: _Optional[_Union[Empty, _Mapping]] = ..., status: _Optional[_Union[NodeStatus, _Mapping]] = ..., fatal: _Optional[_Union[Error, _Mapping]] = ..., newest: _Optional[int] = ..., placed: _Optional[_Union[Placed, _Mapping]] = ..., offer: _Optional[_Union[Offer, _Mapping]] = ..., rejoin: _Optional[_Union[Rejoin, _Mapping]] = ..., renewed: _Optional[_Union[Renewed, _Mapping]] = ..., finished: _Optional[_Union[Finished, _Mapping]] = ..., slow_down: _Optional[_Union[Empty, _Mapping]] = ..., unheard: _Optional[_Union[Unheard, _Mapping]] = ..., invite: _Optional[_Union[Invite, _Mapping]] = ..., backup_status: _Optional[_Union[_cluster_pb2.BackupStatus, _Mapping]] = ..., backup_page: _Optional[bytes] = ...) -> None: ...
+    def __init__(self, answer: _Optional[_Union[Answer, _Mapping]] = ..., delivery: _Optional[_Union[Delivery, _Mapping]] = ..., interrupt: _Optional[_Union[Interrupt, _Mapping]] = ..., opened: _Optional[_Union[Opened, _Mapping]] = ..., closed: _Optional[_Union[Route, _Mapping]] = ..., route: _Optional[_Union[Route, _Mapping]] = ..., welcome: _Optional[_Union[Welcome, _Mapping]] = ..., cluster: _Optional[_Union[_cluster_pb2.Cluster, _Mapping]] = ..., cluster_diff: _Optional[_Union[_cluster_pb2.ClusterDiff, _Mapping]] = ..., pong: _Optional[_Union[Empty, _Mapping]] = ..., status: _Optional[_Union[NodeStatus, _Mapping]] = ..., fatal: _Optional[_Union[Error, _Mapping]] = ..., newest: _Optional[int] = ..., placed: _Optional[_Union[Placed, _Mapping]] = ..., offer: _Optional[_Union[Offer, _Mapping]] = ..., rejoin: _Optional[_Union[Rejoin, _Mapping]] = ..., renewed: _Optional[_Union[Renewed, _Mapping]] = ..., finished: _Optional[_Union[Finished, _Mapping]] = ..., slow_down: _Optional[_Union[Empty, _Mapping]] = ..., spacing: _Optional[int] = ..., unheard: _Optional[_Union[Unheard, _Mapping]] = ..., invite: _Optional[_Union[Invite, _Mapping]] = ..., backup_status: _Optional[_Union[_cluster_pb2.BackupStatus, _Mapping]] = ..., backup_page: _Optional[bytes] = ...) -> None: ...
 
 class Empty(_message.Message):
     __slots__ = ()
