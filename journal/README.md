@@ -456,3 +456,4 @@ When you add an entry, add one line for it to the list where it belongs.
 - [4903](4903-the-nightly-cases-after-the-fixes.md) What the nightly cases showed after the fixes, and a list of their own for those of open bugs.
 - [4960](4960-which-objects-turns-share.md) A handler is called twice to learn which of its context's objects turns share.
 - [4964](4964-three-proofs-tried-again.md) The proofs about a remote graph and a copied skip, tried again.
+- [5110](5110-trying-to-break-spacing-steal-and-timers.md) An independent test found that shared steal moves leaders, and that writers wait longer than is promised.
