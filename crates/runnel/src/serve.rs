@@ -523,7 +523,7 @@ fn serve_http(
 /// The allocator would keep what is freed for 4 s, which is longer than from one checkpoint to the next.
 fn give_memory_back_soon() {
     const DELAY_MS: std::ffi::c_long = 250;
-    mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, DELAY_MS);
+    mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, std::env::var("PD").map_or(DELAY_MS, |it| it.parse().unwrap()));
     mimalloc::option_set(mimalloc::sys::mi_option_arena_purge_mult, 1);
 }
 
