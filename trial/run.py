@@ -27,21 +27,29 @@ ST = 'generator socket mailbox commit log_queue log_sync step output client_read
 def short(sym):
     sym = re.sub(r'::h[0-9a-f]{16}|\(.*|<[A-Z,a-z ]*>|\.(isra|part|llvm).*', '', sym)
     return ':'.join(x[:14] for x in re.findall(r'\w+', sym)[-2:]) if '::' in sym else sym[:22]
-def run(rate, secs, flags='-', knobs=''):
+import ctypes, struct, random
+def sched(tid, policy=0, nice=0, us=0): ctypes.CDLL(None).syscall(314, tid, ctypes.create_string_buffer(struct.pack('IIQiIQQQ', 48, policy, 0, nice, 0, us * 1000, 0, 0), 48), 0)
+def mode(per, m):
+    for t, (name, *_) in per.items():
+        tid = int(t.split('/')[-1])
+        if name in ('checkpoint', 'compact', 'tidy'): sched(tid, 5 if 'idle' in m else 3 if 'batch' in m else 0, 10 if 'nice' in m else 0, 20000 if 'long' in m else 0)
+        elif name == 'log': sched(tid, us=200 if 'short' in m else 0)
+def run(rate, secs, flags='-', knobs='', *kinds):
+    periods = [y for _ in range(99) for y in random.sample(kinds, len(kinds))]
     n, rate, flags = int(secs), float(rate), flags.split(',')
     for x in glob.glob(K + '*'): os.remove(x)
     open(K, 'w').write(knobs)
-    sets = [f'measure={n}s', 'warm_up=6s', 'stages_each_second=true', 'read_back.untouched=0', 'read_back.replayed=0.001', f'steps=[{rate/2}]'] + [x for x in flags if '=' in x and x[0].islower()]
+    sets = [f'measure={n}s', 'warm_up=6s', 'stages_each_second=true', 'read_back.untouched=0', 'read_back.replayed=0.001', f'steps=[{rate/2 or 1}]'] + [x for x in flags if '=' in x and x[0].islower()]
     env = {**os.environ, 'KNOBS': K, **dict(x.split('=') for x in flags if x[0].isupper())}
     if 'mem' in flags: env['TMPDIR'] = W
     program = os.environ.get('RUNNEL', ROOT + '/target/release/runnel')
-    p = subprocess.Popen([program, 'bench', f'{ROOT}/bench/scenarios/tokens.toml', '--json', *os.environ.get('MORE', '').split()] + [f'--set={x}' for x in sets], stdout=open(W + '/out', 'w'), stderr=open(W + '/err', 'w'), env=env)
+    p = subprocess.Popen([program, 'bench', f'{ROOT}/bench/scenarios/{"tokens" if rate else "dense"}.toml', '--json', *os.environ.get('MORE', '').split()] + [f'--set={x}' for x in sets], stdout=open(W + '/out', 'w'), stderr=open(W + '/err', 'w'), env=env)
     while not os.path.exists(K + '.start') and p.poll() is None: time.sleep(.2)
     if p.poll() is not None: return out.append(open(W + '/err').read()[-300:])
     time.sleep(.1); t0 = int(open(K + '.start').read()) / 1e6; S = []; mono = time.time() - time.monotonic(); perf = None
     if 'why' in flags: perf = subprocess.Popen(['perf', 'record', '-q', '-a', '-k', 'CLOCK_MONOTONIC', '-F', '250', '-e', 'cpu-clock', '-o', W + '/why', 'sleep', str(t0 + n - time.time())], stdout=subprocess.DEVNULL)
     for i in range(n + 1):
-        time.sleep(max(0, t0 + i - time.time())); S.append(sample(p.pid))
+        time.sleep(max(0, t0 + i - time.time())); S.append(sample(p.pid)); kinds and mode(S[-1], periods[i])
     p.wait(); perf and perf.wait()
     try: r = json.loads(open(W + '/out').read().splitlines()[-1])
     except Exception: return out.append(open(W + '/err').read()[-300:])
@@ -50,6 +58,11 @@ def run(rate, secs, flags='-', knobs=''):
     st = lambda x, k, q: x.get('stages', {}).get(k, {}).get(q, 0)
     out.append(' '.join(f"{k[:3]+k[4:5]}{'/'.join(f(st(r,k,q)) for q in ('mean_ms','p99_ms'))}" for k in ST))
     out.append(shares(S, 0, n)); out.append('p99s ' + ' '.join(f(x['p99_ms']) for x in ser))
+    for name in kinds:
+        at = [i for i in range(n) if periods[i] == name]; m = lambda g, q=.5: sorted(g(ser[i]) or 1e9 for i in at)[int(len(at) * q)]; p99 = lambda x: x['p99_ms']
+        q = lambda who: sum(v[3] - S[i].get(t, v)[3] for i in at for t, v in S[i + 1].items() if v[0] == who) / len(at)
+        out.append(f"{name}: {m(lambda x:x['p50_ms']):.1f} {f(m(p99,.2))}/{f(m(p99))}/{f(m(p99,.8))} {m(lambda x:x['broker_cpu_us_per_msg']):.2f}us q{q('worker'):.2f}/{q('log'):.2f} com{m(lambda x: st(x, 'commit', 'mean_ms')):.1f}")
+    out.append('steal ' + ''.join(str(min(9, int(x['steal_cores'] * 4))) for x in ser))
     slow = [(float(t) - t0, float(ms), int(pid), (who[:4] if what == 'bg' else what)) for pid, t, ms, who, what in map(str.split, open(K + '.slow') if os.path.exists(K + '.slow') else [])]
     pids = sorted({x[2] for x in slow}); node = lambda pid: 'abc'[pids.index(pid) % 3]; slow = [x for x in slow if 0 < x[0] < n]
     tot = collections.defaultdict(list)
@@ -57,7 +70,7 @@ def run(rate, secs, flags='-', knobs=''):
     out.append('slow ' + ' '.join(f'{w}{len(v)}:{sum(v):.0f}^{max(v):.0f}' for w, v in tot.items() if 'EVw' not in w))
     out.append('w ' + ' '.join(f'{node(pid)}{w[3:]}@{t:.0f}' for t, ms, pid, w in slow if 'EVw' in w)[:200])
     out.append('merges ' + ' '.join(f'{node(pid)}{t-ms/1e3:.0f}-{t:.0f}' for t, ms, pid, w in slow if w == 'comp' and ms > 500))
-    worst = sorted(range(n), key=lambda i: -(ser[i]['p99_ms'] or 1e9))[:3]
+    worst = sorted(range(n), key=lambda i: -(ser[i]['p99_ms'] or 1e9))[:1]
     for i in worst:
         x = ser[i]; ev = sorted((e for e in slow if i - .05 < e[0] < i + 1.05 and e[3] not in ('comp', 'tidy', 'chec')), key=lambda e: -e[1])[:5]
         out.append(f"@{i} {f(x['p99_ms'])} [" + ' '.join(f(st(x, k, 'p99_ms')) for k in ST) + f"] st{x['steal_cores']:.1f} " + ' '.join(f"{node(pid)}.{w.split(':')[0]}{ms:.0f}@{t-i:.2f}" for t, ms, pid, w in ev) + ' ' + (shares(S, i, i + 1) if i == worst[0] else ''))
