@@ -73,6 +73,8 @@ pub struct Config {
     pub gateway_key: crate::GatewayKey,
     /// What each client may ask.
     pub per_connection: PerConnection,
+    /// Told a few times a second whether the node's checkpoints follow each other closely, so that the process can tune its allocator.
+    pub tune_allocator: Option<fn(bool)>,
 }
 
 impl Config {

@@ -450,6 +450,7 @@ if now.elapsed() > Duration::from_millis(3) { runnel_model::knobs::note(&format!
     fn keep_house(&mut self, Shared { broker, network, disk, .. }: &mut Shared) -> Result<(), Error> {
         network.sweep(broker);
         network.report_packet_counts(broker);
+        self.config.tune_allocator.inspect(|tune| tune(broker.are_checkpoints_frequent()));
         broker.set_longest_read(disk.longest_read());
         let (messages, took) = self.store.read_totals();
         broker.set_read_totals(messages, took);

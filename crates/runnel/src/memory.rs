@@ -1,4 +1,5 @@
 //! Fits a node's default budgets to the memory that it may use, so that a full one refuses work and is not killed.
+//! Also decides when freed memory goes back to the system.
 
 use std::fs;
 use std::path::Path;
@@ -29,6 +30,30 @@ pub fn available() -> Option<u64> {
 /// The default on this machine of a budget that is usually this.
 pub fn fit(usual: u64) -> u64 {
     (usual as f64 * *SHARE) as u64
+}
+
+/// Sets for how long the allocator keeps what is freed. Its own 4 s are longer than from one checkpoint to the next.
+///
+/// A busy node needs the same memory again at once. The system would clear it anew in the middle of workers' steps, and the
+/// allocator would split the huge pages that are most in use. So such a node keeps it, while it has plenty (journal 5031).
+pub fn tune_allocator(is_busy: bool) {
+    use mimalloc::sys::{mi_option_arena_purge_immediate_size, mi_option_arena_purge_mult, mi_option_purge_delay};
+    let is_busy = std::env::var("KEEP").map_or(is_busy, |it| it == "1");
+    let keeps = is_busy && resident().zip(*LIMIT).is_some_and(|(resident, limit)| has_plenty(resident, limit));
+    // Without any delay, what is freed meanwhile would never go back. A block of the second size goes back at once.
+    let (delay_ms, immediate_kib) = if keeps { (3_600_000, 1 << 20) } else { (250, 32 << 10) };
+    mimalloc::option_set(mi_option_purge_delay, delay_ms);
+    mimalloc::option_set(mi_option_arena_purge_immediate_size, immediate_kib);
+    mimalloc::option_set(mi_option_arena_purge_mult, 1);
+}
+
+fn has_plenty(resident: u64, limit: u64) -> bool {
+    resident < limit / 4
+}
+
+fn resident() -> Option<u64> {
+    let pages: u64 = fs::read_to_string("/proc/self/statm").ok()?.split(' ').nth(1)?.parse().ok()?;
+    Some(pages * rustix::param::page_size() as u64)
 }
 
 fn share_of(limit: u64) -> f64 {

@@ -455,7 +455,7 @@ pub fn run(Args { mut settings, config }: Args) -> Result<()> {
     let audit_log = crate::audit::start(settings.audit_log.as_deref(), &config)?;
     config.audit_log = audit_log.clone();
     raise_open_file_limit();
-    give_memory_back_soon();
+    memory::tune_allocator(false);
     let stop = Arc::new(AtomicBool::new(false));
     for signal in [SIGINT, SIGTERM] {
         signal_hook::flag::register(signal, Arc::clone(&stop))?;
@@ -520,13 +520,6 @@ fn serve_http(
     Ok(Some(runnel_http::start(listener, config)?))
 }
 
-/// The allocator would keep what is freed for 4 s, which is longer than from one checkpoint to the next.
-fn give_memory_back_soon() {
-    const DELAY_MS: std::ffi::c_long = 250;
-    mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, std::env::var("PD").map_or(DELAY_MS, |it| it.parse().unwrap()));
-    mimalloc::option_set(mimalloc::sys::mi_option_arena_purge_mult, 1);
-}
-
 fn configure(settings: Settings) -> Result<runnel_node::Config> {
     // Templates leave a variable empty where they have nothing to say.
     let is_given = |address: &String| !address.is_empty();
@@ -539,6 +532,7 @@ fn configure(settings: Settings) -> Result<runnel_node::Config> {
         limits: settings.limits(),
         token_keys: settings.verifier()?,
         audit_log: None,
+        tune_allocator: Some(memory::tune_allocator),
         gateway_key: Default::default(),
         per_connection: settings.per_connection(),
         listen: settings.listen.unwrap_or_else(|| DEFAULT_LISTEN.into()),

@@ -21,6 +21,8 @@ use crate::worker::{CheckpointPlan, Collected, Worker};
 
 /// A node whose checkpoints come closer together than this needs its disk for the log, and sorts no history.
 const SORTING_INTERVAL: Duration = Duration::from_secs(1);
+/// Only much work brings checkpoints closer together than this.
+const FREQUENT_INTERVAL: Duration = Duration::from_secs(4);
 /// A checkpoint is deferred only until the node has so many times the usual work.
 const MAX_DEFERRED_WORK: u64 = 2;
 /// However busy the node is, one is due after so many times `checkpoint_bytes`. Sends are refused at eight times.
@@ -106,6 +108,12 @@ impl Node {
             || self.checkpoints.was_wanted && !self.checkpoints.is_idle()
             || self.workers.quotas().room.is_running_out()
             || self.view.memory.is_unsaved_short
+    }
+
+    /// Whether checkpoints follow each other so closely that the memory of one will soon be needed for the next.
+    pub fn are_checkpoints_frequent(&self) -> bool {
+        let Checkpoints { last, interval, .. } = self.checkpoints;
+        self.counters().checkpoints > 1 && interval.max(self.now.since(last.at)) < FREQUENT_INTERVAL
     }
 
     pub(super) fn continue_checkpoint(&mut self, driver: &mut impl Driver<Node>) -> Result<(), Distrusted> {
