@@ -24,6 +24,7 @@ pub mod knobs;
 pub mod message;
 pub mod notes;
 pub mod packing;
+pub mod prefetch;
 pub mod read_queue;
 pub mod shares;
 pub mod stats;

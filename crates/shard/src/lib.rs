@@ -11,10 +11,10 @@ pub mod audit;
 pub mod consensus;
 pub mod context;
 pub mod leader;
-pub mod prefetch;
 pub mod shard;
 pub mod state;
 pub mod timer;
 
 pub use context::Relay;
+use runnel_model::prefetch;
 pub use shard::StartError;

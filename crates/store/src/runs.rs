@@ -14,6 +14,7 @@ use runnel_model::channel::{RUN_LENGTH, Run, decode_run, encode_run};
 use runnel_model::codec::{Malformed, Put, Reader};
 use runnel_model::ids::SpaceId;
 use runnel_model::message::{Address, Location};
+use runnel_model::prefetch::prefetch;
 use runnel_proto::Position;
 
 use crate::contents::Item;
@@ -24,6 +25,8 @@ use crate::segments::SegmentId;
 
 /// The most messages in one run.
 pub const LONGEST: u64 = 8 * RUN_LENGTH;
+/// A checkpoint has the processor fetch a run so many before it is written.
+const RUNS_AHEAD: usize = 16;
 
 /// A number that is small if two lengths are close (zigzag encoding).
 #[inline]
@@ -46,7 +49,10 @@ pub fn write(home_of: impl Fn(u64) -> SpaceId, runs: &[(Position, Run)], writes:
     let goes_on = |(end, _): &(Position, _), (last, run): &(Position, &[Location])| {
         *last == Position::new(end.life, end.seq + run.len() as u64) && !end.seq.is_multiple_of(LONGEST)
     };
+    // They lie in the order in which they were completed, so each would be a miss in the processor's cache.
+    let mut ahead = runs.iter().skip(RUNS_AHEAD);
     for joined in runs.chunk_by(goes_on) {
+        ahead.by_ref().take(joined.len()).for_each(|&(_, run)| prefetch(run));
         let last = joined[joined.len() - 1].0;
         writes.put_with(IndexKey::Run(home_of(last.life), last), |out| {
             out.push(0);

@@ -23,6 +23,7 @@ use bytes::Bytes;
 use prost::Message;
 use runnel_cluster::peer::{Item, Kind, Lane};
 use runnel_model::channel::Key;
+use runnel_model::prefetch::prefetch;
 use runnel_model::ids::{ConnectionId, LogTime, Map, SpaceId, TopicId};
 use runnel_model::message::Address;
 use runnel_model::storage::{Done, Mark};
@@ -32,7 +33,6 @@ use runnel_proto::wire::Request;
 use runnel_proto::{Code, Error, NodeId, ShardId};
 use runnel_shard::context::NodeView;
 use runnel_shard::leader::CALLS_AT_ONCE;
-use runnel_shard::prefetch::prefetch;
 use runnel_shard::state::Table;
 use smallvec::SmallVec;
 

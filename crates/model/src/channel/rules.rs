@@ -213,9 +213,19 @@ impl Record {
         *self = Record { era: self.era, is_uncounted: self.is_uncounted, cursors, ..Record::default() };
     }
 
-    /// Adds a message, in a new life if need be. `lives` counts the shard's births. Gives the run
-    /// that the message completed, if it did.
+    /// Accepts a message, which must then be [pushed](Record::push), in a new life if need be. `lives` counts the shard's births.
     #[inline(always)]
+    pub fn accept_send(&mut self, topic: &Topic, latest: LogTime, lives: &mut u64) -> Result<(), Code> {
+        if self.is_closed() {
+            return Err(Code::ChannelClosed);
+        }
+        self.check_room(topic, 1)?;
+        self.enliven(latest, lives);
+        Ok(())
+    }
+
+    /// Accepts a message and pushes it.
+    #[cfg(test)]
     pub fn send(
         &mut self,
         topic: &Topic,
@@ -223,11 +233,7 @@ impl Record {
         message: impl Into<Added>,
         lives: &mut u64,
     ) -> Result<Option<Run>, Code> {
-        if self.is_closed() {
-            return Err(Code::ChannelClosed);
-        }
-        self.check_room(topic, 1)?;
-        self.enliven(latest, lives);
+        self.accept_send(topic, latest, lives)?;
         Ok(self.push(topic.history, now, message))
     }
 

@@ -10,6 +10,7 @@ use runnel_model::storage::Placed;
 use runnel_proto::wire::Topic;
 use runnel_proto::{Code, Position};
 
+use crate::prefetch::prefetch_ahead;
 use super::apply::Caller;
 use super::{Outcome, Pending, State};
 
@@ -37,7 +38,8 @@ impl State {
         let (time, mut lives) = (self.summary.time, self.summary.lives);
         let eras = self.summary.eras(topic).ok_or(Code::UnknownTopic)?;
         eras.stats.admit(eras.topic(), !record.is_in_use(), true, time)?;
-        let run = record.send(eras.topic(), (time, self.latest), message, &mut lives)?;
+        record.accept_send(eras.topic(), self.latest, &mut lives)?;
+        let run = record.push(eras.topic().history, time, message);
         self.summary.lives = lives;
         self.place(topic, record, message.location, run);
         self.note_writer(caller, record, message.size.into());
@@ -168,5 +170,6 @@ impl State {
         }
         let Location { address, length } = location;
         self.placed.push(Placed { topic, position, address, length, time });
+        prefetch_ahead(&self.placed, 8);
     }
 }

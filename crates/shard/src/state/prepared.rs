@@ -14,7 +14,7 @@ use runnel_model::message::Stored;
 use runnel_model::storage::EntryHeader;
 
 use super::SlotId;
-use crate::prefetch::prefetch;
+use crate::prefetch::{prefetch, prefetch_ahead};
 
 /// Few commands take less. It decides only how much room their list starts with.
 const USUAL_COMMAND_BYTES: usize = 96;
@@ -85,11 +85,13 @@ pub fn prepare<'a>(
     let (_, mut reader) = command::split_entry(data);
     let room = reader.0.len().div_ceil(USUAL_COMMAND_BYTES).min(MAX_FIRST_ROOM);
     let mut commands = Vec::with_capacity(room);
+    prefetch(&data[..data.len().min(READ_AHEAD_BYTES)]);
     let offset = |reader: Reader| (data.len() - reader.0.len()) as u32;
     let slot = SlotId::default();
     while !reader.is_empty() {
         // Where a command begins depends on the one before, so the processor would wait for each.
         reader.0.get(READ_AHEAD_BYTES..READ_AHEAD_BYTES + USUAL_COMMAND_BYTES).into_iter().for_each(prefetch);
+        prefetch_ahead(&commands, 8);
         if let Some((origin, handle, message)) = Command::decode_row(&mut reader)? {
             if Stored::decode(message)?.key().is_some() {
                 return Err(Malformed);

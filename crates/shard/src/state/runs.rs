@@ -4,6 +4,7 @@ use std::sync::{Arc, Mutex};
 
 use runnel_model::channel::Run;
 use runnel_model::ids::Map;
+use runnel_model::prefetch::prefetch_ahead;
 use runnel_proto::Position;
 
 /// A run is large, so it is written once and never moved. Each has the position of its last message.
@@ -23,9 +24,10 @@ struct Places {
 }
 
 impl Runs {
-    #[inline]
+    #[inline(always)]
     pub fn insert(&mut self, end: Position, run: Run) {
         self.growing.push((end, run));
+        prefetch_ahead(&self.growing, 1);
     }
 
     fn list(&self) -> &[(Position, Run)] {

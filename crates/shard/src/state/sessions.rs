@@ -92,6 +92,8 @@ struct Remembered {
 }
 
 impl Remembered {
+    const BLANK: Remembered = Remembered { number: 0, fingerprint: Fingerprint([0; 4]), outcome: Outcome::Done };
+
     /// How far this call's number lies below `last`, the highest in its session.
     fn distance_below(&self, last: u64) -> u64 {
         (last as u32).wrapping_sub(self.number).into()
@@ -342,11 +344,9 @@ impl Sessions {
         self.dirty_bytes -= session.unsaved_bytes();
         session.drop_before(origin.number.saturating_sub(origin.awaited.into()));
         let is_next = origin.number == session.last + 1;
-        session.outcomes.push_back(Remembered {
-            number: origin.number as u32,
-            fingerprint: origin.fingerprint,
-            outcome,
-        });
+        // Passed to the queue, it would be read back from the stack, which waits for every store before it.
+        *session.outcomes.push_back_mut(Remembered::BLANK) =
+            Remembered { number: origin.number as u32, fingerprint: origin.fingerprint, outcome };
         session.last = origin.number;
         let streak = if is_next { session.streak + 1 } else { 1 };
         session.streak = if outcome.is_success() { streak.min(session.len() as u32) } else { 0 };

@@ -7,6 +7,7 @@ const CACHE_LINE_BYTES: usize = 64;
 /// The processor follows a longer run by itself.
 const MAX_BYTES: usize = 16 * CACHE_LINE_BYTES;
 
+/// Fetches a value, or the beginning of a long one.
 #[inline(always)]
 pub fn prefetch<T: ?Sized>(value: &T) {
     let (start, bytes) = (std::ptr::from_ref(value).cast::<u8>(), size_of_val(value).min(MAX_BYTES));
@@ -40,10 +41,23 @@ pub fn prefetch_room(buffer: &[u8]) {
     }
 }
 
+/// Fetches the lines that a list's items will take, a few items from now. A store that misses holds up all stores behind it, and
+/// any load that needs one of those.
+#[inline(always)]
+pub fn prefetch_ahead<T>(list: &[T], items: usize) {
+    let start = list.as_ptr_range().end.wrapping_add(items).cast::<u8>();
+    for offset in (0..size_of::<T>()).step_by(CACHE_LINE_BYTES) {
+        branches::prefetch_write_data::<u8, 0>(start.wrapping_add(offset));
+    }
+}
+
 /// A command is applied after three stages of fetching, each of which reads only what the one before has asked for.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Stage {
+    /// It asks for what the command itself leads to.
     First,
+    /// It asks for what that points to.
     Second,
+    /// The last before the command.
     Third,
 }
