@@ -29,10 +29,14 @@ def short(sym):
     return ':'.join(x[:14] for x in re.findall(r'\w+', sym)[-2:]) if '::' in sym else sym[:22]
 import ctypes, struct, random
 def sched(tid, policy=0, nice=0, us=0): ctypes.CDLL(None).syscall(314, tid, ctypes.create_string_buffer(struct.pack('IIQiIQQQ', 48, policy, 0, nice, 0, us * 1000, 0, 0), 48), 0)
+ALL = {}
 def mode(per, m):
+    open(K + '.new', 'w').write('c=100' if 'yield' in m else ''); os.rename(K + '.new', K)
     for t, (name, *_) in per.items():
         tid = int(t.split('/')[-1])
-        if name in ('checkpoint', 'compact', 'tidy'): sched(tid, 5 if 'idle' in m else 3 if 'batch' in m else 0, 10 if 'nice' in m else 0, 20000 if 'long' in m else 0)
+        if name in ('checkpoint', 'compact', 'tidy'):
+            own = sorted(ALL.setdefault(tid, os.sched_getaffinity(tid))); os.sched_setaffinity(tid, own[-(len(own) // 4):] if 'aff' in m else own)
+            sched(tid, 5 if 'idle' in m else 3 if 'batch' in m else 0, 10 if 'nice' in m else 0, 20000 if 'long' in m else 0)
         elif name == 'log': sched(tid, us=200 if 'short' in m else 0)
 def run(rate, secs, flags='-', knobs='', *kinds):
     periods = [y for _ in range(99) for y in random.sample(kinds, len(kinds))]
@@ -74,7 +78,7 @@ def run(rate, secs, flags='-', knobs='', *kinds):
     for i in worst:
         x = ser[i]; ev = sorted((e for e in slow if i - .05 < e[0] < i + 1.05 and e[3] not in ('comp', 'tidy', 'chec')), key=lambda e: -e[1])[:5]
         out.append(f"@{i} {f(x['p99_ms'])} [" + ' '.join(f(st(x, k, 'p99_ms')) for k in ST) + f"] st{x['steal_cores']:.1f} " + ' '.join(f"{node(pid)}.{w.split(':')[0]}{ms:.0f}@{t-i:.2f}" for t, ms, pid, w in ev) + ' ' + (shares(S, i, i + 1) if i == worst[0] else ''))
-    if 'cnt' in flags: out.append(' '.join(f'{k}={v}' for k, v in c.items() if v and re.search('slow|refus|ration|short|rest|busy|retr|memory', k)) + f" max{r.get('deliver_max_ms')}")
+    if 'cnt' in flags: out.append(' '.join(f'{k}={v}' for k, v in c.items() if v and re.search('slow|refus|ration|short|rest|busy|retr|memory', k)) + f" max{r.get('delivered_max_ms')} shed{c.get('shed')} {r.get('calls')}".replace("'", '').replace('refused ', ''))
     if perf:
         spans = collections.defaultdict(list); seen = collections.defaultdict(C); total = C()
         for t, ms, pid, w in slow:

@@ -20,7 +20,7 @@ static ALL: LazyLock<()> = LazyLock::new(|| {
     };
     store();
     std::thread::spawn(move || loop {
-        std::thread::sleep(Duration::from_millis(100));
+        std::thread::sleep(Duration::from_millis(30));
         store();
     });
 });

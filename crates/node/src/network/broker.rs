@@ -21,6 +21,7 @@ pub trait Broker {
     fn handle_backlog(&mut self, id: ConnectionId, bytes: usize);
     fn handle_behind(&mut self, is_behind: bool);
     fn slow_down(&mut self, id: ConnectionId);
+    fn is_overloaded(&self) -> bool;
     /// Only the node knows.
     fn stale_bytes(&self, id: ConnectionId) -> Option<usize>;
 }
@@ -54,6 +55,7 @@ impl Broker for Node {
         self.slow_down(id);
     }
 
+    fn is_overloaded(&self) -> bool { self.view().load >= runnel_shard::context::Load::High }
     fn stale_bytes(&self, id: ConnectionId) -> Option<usize> {
         Some(self.stale_bytes(id))
     }
@@ -94,6 +96,7 @@ impl Broker for Lent<'_> {
         self.worker.slow_down(id);
     }
 
+    fn is_overloaded(&self) -> bool { self.view.load >= runnel_shard::context::Load::High }
     fn stale_bytes(&self, _: ConnectionId) -> Option<usize> {
         None
     }
