@@ -282,8 +282,6 @@ impl<Node: Ord, Mark: Copy> Pressure<Node, Mark> {
         marks.front().filter(|it| is_old(it) && *rises >= RISING_SAMPLES).map(|&(_, mark)| mark)
     }
 
-    /// A trial.
-    pub fn state(&self, now: Instant, node: &Node) -> &'static str { match self.0.get(node).filter(|it| now < it.until) { None => "silent", Some(it) if it.rises < RISING_SAMPLES => "unproved", _ => "pressed" } }
     /// Whether to refuse a new send at once. `behind` gives its channel's node and [`Throttle::time_behind`].
     #[inline]
     pub fn refuses(&self, now: Instant, behind: impl FnOnce() -> Option<(Node, Duration)>) -> bool {

@@ -29,7 +29,6 @@ pub struct Senders {
     /// When to ask next, unless the worker has caught up by then.
     due_at: Option<Instant>,
     asked_at: Option<Instant>,
-    pub refused_at: Option<Instant>,
     /// How often senders have been asked since the worker fell behind.
     rounds: u32,
 }

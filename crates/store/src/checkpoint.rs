@@ -41,7 +41,7 @@ pub fn store(parts: &Parts, checkpoint: Checkpoint) -> Result<(), Error> {
         (parts.options.give_way)();
         let offspring = changes.iter().filter(|it| it.fork.is_some_and(|fork| fork.parent == own.space));
         let offspring = Vec::from_iter(offspring.take(forks.len()).map(|it| &it.summary));
-        (own.space, Arc::new(add(own, &offspring, &earlier, &mut writes, parts.options.give_way)))
+        (own.space, Arc::new(add(own, &offspring, &earlier, &mut writes)))
     }));
     let summaries = Vec::from_iter(changes.into_iter().map(|it| (it.space, Arc::new(it.summary))));
     spaces.sort_unstable();
@@ -108,7 +108,7 @@ fn room_for(all: &[Changes]) -> Writes {
 }
 
 /// Adds all of a space's changes but its summary. Some records may be those of the `offspring` that it has just split off.
-fn add(changes: &Changes, offspring: &[&Summary], earlier: &Catalog, writes: &mut Writes, give_way: fn()) -> UnreadLives {
+fn add(changes: &Changes, offspring: &[&Summary], earlier: &Catalog, writes: &mut Writes) -> UnreadLives {
     let (space, keyspace) = (changes.space, earlier.keyspace(changes.space));
     // A group that is new has no unread keys to remove, and the broker has set no room aside for removing them.
     let earlier_groups: BTreeSet<GroupId> =
@@ -120,7 +120,6 @@ fn add(changes: &Changes, offspring: &[&Summary], earlier: &Catalog, writes: &mu
     for (key, record) in sorted_by_key(&records) {
         writes.put_or_remove(IndexKey::Record(keyspace, key), record);
     }
-    give_way();
     let mut lives = match earlier.unread.get(&space) {
         Some(lives) => UnreadLives::clone(lives),
         None => UnreadLives::since(earlier.summaries.get(&space).map_or(0, |summary| summary.time)),
@@ -141,11 +140,9 @@ fn add(changes: &Changes, offspring: &[&Summary], earlier: &Catalog, writes: &mu
             }
         }
     }
-    give_way();
     runs::write(|life| earlier.home(space, life), &changes.runs, writes);
     let mut packer = Packer::default();
-    for (at, &Placed { topic, position, address, length, time }) in changes.placed.iter().enumerate() {
-        if at % 1_024 == 0 { give_way(); }
+    for &Placed { topic, position, address, length, time } in changes.placed.iter() {
         let label = Label { space, topic, unread: lives.has(position), earliest: time, latest: time };
         packer.add(label, Item::message(position, Location { address, length }), writes);
     }

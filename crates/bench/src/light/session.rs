@@ -165,7 +165,6 @@ impl Session {
         self.waiting.pop_front_if(|message| message.scheduled <= self.span_start + MAX_SPAN)
     }
 
-    pub fn oldest(&self) -> Option<Moment> { let t = &self.overload.as_ref()?.throttle; Some(t.get(t.oldest()?)?.scheduled) }
     /// Gives up the oldest message, if it was scheduled before `limit`.
     pub fn next_expired(&mut self, limit: Moment) -> Option<Message> {
         self.waiting.pop_front_if(|message| message.scheduled < limit).or_else(|| {

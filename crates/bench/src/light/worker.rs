@@ -109,7 +109,6 @@ pub struct Worker {
     /// Deliveries that the progress display has yet to be told of.
     delivered: u64,
     ends: Ends,
- counts_refusals: bool, complaints: HashMap<(usize, NodeId), Moment>,
     pub tally: Tally,
 }
 
@@ -145,7 +144,6 @@ impl Worker {
             progressed_at: now,
             delivered: 0,
             ends: Ends::default(),
- counts_refusals: std::env::var("REF").is_ok(), complaints: HashMap::default(),
             tally: Tally::default(),
             routing,
             disturbance,
@@ -299,9 +297,6 @@ impl Worker {
             }
         }
         for session in self.routing.sessions() {
-            if self.sessions[session.0 as usize].oldest().is_some_and(|at| self.now.since(at) > Duration::from_secs(3)) && let Some(node) = self.routing.node_of(session) {
-                self.ends.count(self.pressures[self.routing.agent_of(session)].state(self.instant, &node), End::Ok);
-            }
             while let Some(message) = self.sessions[session.0 as usize].next_expired(expired) {
                 self.give_up(message, End::NotMade);
             }
@@ -459,10 +454,6 @@ impl Worker {
             }
             return Ok(());
         };
-        if self.counts_refusals && matches!(&event, event::Kind::Answer(Answer { kind: Some(answer::Kind::Refused(error)), .. }) if error.code() == Code::Overloaded) {
-            let due = self.complaints.entry((link.agent(), link.node())).or_insert(Moment(0));
-            if self.now >= *due { *due = self.now + Duration::from_millis(100); self.on_complaint(link, false); }
-        }
         match (self.routing.open_session(link, shard), event) {
             (Some(session), event::Kind::Answer(answer)) => self.on_answer(session, answer),
             (Some(session), event::Kind::Delivery(delivery)) => self.on_delivery(session, delivery),
@@ -474,15 +465,11 @@ impl Worker {
     }
 
     fn on_slow_down(&mut self, link: LinkId) {
-        self.ends.count("slow", End::Ok);
-        self.on_complaint(link, true);
-    }
-    fn on_complaint(&mut self, link: LinkId, slows: bool) {
         let mut unanswered = 0;
         for (id, is_on_link) in self.routing.sessions_beside(link) {
             let session = &mut self.sessions[id.0 as usize];
             unanswered += session.backlog();
-            if is_on_link && slows {
+            if is_on_link {
                 session.slow_down(self.instant);
             }
         }

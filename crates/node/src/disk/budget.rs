@@ -79,7 +79,6 @@ struct Running {
     task: Task,
     began: Instant,
     piece: Stopwatch,
- offered_at: Instant, yielded: Duration,
     waits_for_bucket: bool,
 }
 
@@ -97,14 +96,8 @@ impl Running {
 /// Lets the calling thread rest, if it is within [`Background::run`] and ahead of the budget.
 pub fn give_way() {
     RUNNING.with_borrow_mut(|running| {
-        let Some(running) = running else { return };
-        let now = Instant::now();
-        if now - running.piece.began >= PIECE {
+        if let Some(running) = running.as_mut().filter(|it| it.piece.began.elapsed() >= PIECE) {
             running.end_piece();
-        } else if let Some(us) = runnel_model::knobs::get("c") && now - running.offered_at >= Duration::from_micros(us) && running.yielded * 3 < (now - running.began) * 2 {
-            std::thread::yield_now();
-            running.offered_at = Instant::now();
-            running.yielded += running.offered_at - now;
         }
     });
 }
@@ -188,7 +181,7 @@ impl Background {
 
     fn run_metered<T>(self: &Arc<Self>, task: Task, waits_for_bucket: bool, work: impl FnOnce() -> T) -> T {
         let (background, piece) = (Arc::clone(self), Stopwatch::start());
-        RUNNING.set(Some(Running { background, task, began: piece.began, offered_at: piece.began, yielded: Duration::ZERO, piece, waits_for_bucket }));
+        RUNNING.set(Some(Running { background, task, began: piece.began, piece, waits_for_bucket }));
         let result = work();
         RUNNING.take().expect("work does not nest").end_piece();
         result

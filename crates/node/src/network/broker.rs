@@ -21,7 +21,6 @@ pub trait Broker {
     fn handle_backlog(&mut self, id: ConnectionId, bytes: usize);
     fn handle_behind(&mut self, is_behind: bool);
     fn slow_down(&mut self, id: ConnectionId);
-    fn is_overloaded(&self) -> bool;
     /// Only the node knows.
     fn stale_bytes(&self, id: ConnectionId) -> Option<usize>;
 }
@@ -55,7 +54,6 @@ impl Broker for Node {
         self.slow_down(id);
     }
 
-    fn is_overloaded(&self) -> bool { self.view().load >= runnel_shard::context::Load::High }
     fn stale_bytes(&self, id: ConnectionId) -> Option<usize> {
         Some(self.stale_bytes(id))
     }
@@ -96,7 +94,6 @@ impl Broker for Lent<'_> {
         self.worker.slow_down(id);
     }
 
-    fn is_overloaded(&self) -> bool { self.view.load >= runnel_shard::context::Load::High }
     fn stale_bytes(&self, _: ConnectionId) -> Option<usize> {
         None
     }

@@ -324,7 +324,7 @@ impl Poller {
                 break;
             }
         }
-        let heavy = { if broker.is_overloaded() && runnel_model::knobs::on("b") { self.senders.refused_at = Some(self.clock.now()); } let ok = self.senders.refused_at.is_none_or(|at| self.clock.now() > at + Duration::from_millis(200)); self.senders.pick_heavy(self.clients_to_read.is_empty() && ok, self.clock.now()) };
+        let heavy = self.senders.pick_heavy(self.clients_to_read.is_empty(), self.clock.now());
         for id in heavy.into_iter().chain(self.postponed.pick_heavy(self.clock.now())) {
             broker.slow_down(id);
         }
