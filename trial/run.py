@@ -31,8 +31,8 @@ import ctypes, struct, random
 def sched(tid, policy=0, nice=0, us=0): ctypes.CDLL(None).syscall(314, tid, ctypes.create_string_buffer(struct.pack('IIQiIQQQ', 48, policy, 0, nice, 0, us * 1000, 0, 0), 48), 0)
 ALL = {}
 def mode(per, m):
-    open(K + '.new', 'w').write('c=100' if 'yield' in m else ''); os.rename(K + '.new', K)
-    for t, (name, *_) in per.items():
+    open(K + '.new', 'w').write('' if 'own' in m else 'c=1'); os.rename(K + '.new', K)
+    for t, (name, *_) in per.items() if 'own' not in m and m != 'off' else ():
         tid = int(t.split('/')[-1])
         if name in ('checkpoint', 'compact', 'tidy'):
             own = sorted(ALL.setdefault(tid, os.sched_getaffinity(tid))); os.sched_setaffinity(tid, own[-(len(own) // 4):] if 'aff' in m else own)
