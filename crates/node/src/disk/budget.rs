@@ -17,8 +17,12 @@ use runnel_model::time;
 use runnel_store::Store;
 use rustix::time::{ClockId, clock_gettime};
 
+use super::standing_back::StandingBack;
+
 /// Work is charged in pieces of at least this long. A message may wait for one on each core.
 const PIECE: Duration = Duration::from_millis(1);
+/// How often a thread asks whether its work may stand back.
+const URGENCY_PERIOD: Duration = Duration::from_millis(20);
 
 /// See the module.
 pub struct Background {
@@ -80,16 +84,34 @@ struct Running {
     began: Instant,
     piece: Stopwatch,
     waits_for_bucket: bool,
+    standing_back: Option<StandingBack>,
+    urgency_due_at: Instant,
 }
 
 thread_local!(static RUNNING: RefCell<Option<Running>> = const { RefCell::new(None) });
 
 impl Running {
-    fn end_piece(&mut self) {
+    /// Says whether it has rested.
+    fn end_piece(&mut self) -> bool {
         let Cost { cpu, elapsed } = self.piece.cost();
         let cost = Cost { cpu, elapsed: if self.waits_for_bucket { cpu } else { elapsed } };
-        self.background.pay(self.task, cost, self.began);
+        let has_rested = self.background.pay(self.task, cost, self.began);
         self.piece = Stopwatch::start();
+        has_rested
+    }
+
+    /// Call between two pieces.
+    fn review_standing(&mut self, has_rested: bool) {
+        let now = self.piece.began;
+        if now >= self.urgency_due_at {
+            self.urgency_due_at = now + URGENCY_PERIOD;
+            let may_stand_back = self.background.may_stand_back(self.task, self.began);
+            let standing_back = self.standing_back.take();
+            self.standing_back = may_stand_back.then(|| standing_back.or_else(StandingBack::begin)).flatten();
+        }
+        if let Some(standing_back) = &mut self.standing_back {
+            standing_back.advance(has_rested, now);
+        }
     }
 }
 
@@ -97,7 +119,8 @@ impl Running {
 pub fn give_way() {
     RUNNING.with_borrow_mut(|running| {
         if let Some(running) = running.as_mut().filter(|it| it.piece.began.elapsed() >= PIECE) {
-            running.end_piece();
+            let has_rested = running.end_piece();
+            running.review_standing(has_rested);
         }
     });
 }
@@ -181,7 +204,8 @@ impl Background {
 
     fn run_metered<T>(self: &Arc<Self>, task: Task, waits_for_bucket: bool, work: impl FnOnce() -> T) -> T {
         let (background, piece) = (Arc::clone(self), Stopwatch::start());
-        RUNNING.set(Some(Running { background, task, began: piece.began, piece, waits_for_bucket }));
+        let (began, urgency_due_at, standing_back) = (piece.began, piece.began, None);
+        RUNNING.set(Some(Running { background, task, began, piece, waits_for_bucket, standing_back, urgency_due_at }));
         let result = work();
         RUNNING.take().expect("work does not nest").end_piece();
         result
@@ -203,6 +227,14 @@ impl Background {
             has_rested = true;
         }
         has_rested
+    }
+
+    /// Only the work that every busy node has, and that starts no threads, which would inherit the class.
+    fn may_stand_back(&self, task: Task, began: Instant) -> bool {
+        matches!(task, Task::Checkpoint | Task::Merge | Task::Tidying)
+            && !runnel_model::knobs::on("c")
+            && self.workers.load(Relaxed) > 1
+            && self.urgency(task, began) == Urgency::NONE
     }
 
     fn urgency(&self, task: Task, began: Instant) -> Urgency {

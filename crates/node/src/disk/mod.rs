@@ -3,8 +3,8 @@
 //! Each kind of work has its own, so that a sync never waits for a read, nor a read for a checkpoint,
 //! nor a checkpoint for a compaction. They all end when [`Disk`] is dropped.
 //!
-//! They yield to messages by keeping to a [budget]. None of them has a lowered priority. A full disk gets its room back only by
-//! compacting and tidying, which a busy host would then starve, and an unprivileged thread cannot raise its priority again.
+//! They yield to messages by keeping to a [budget]. None of them has a lowered priority for good, since a full disk gets its room
+//! back only by compacting and tidying, which a busy host would then starve. They only [stand back](standing_back) while they can afford to.
 
 mod budget;
 mod cold;
@@ -13,6 +13,7 @@ mod log;
 mod maintenance;
 mod pool;
 mod readers;
+mod standing_back;
 
 use std::io;
 use std::panic::{AssertUnwindSafe, catch_unwind};
