@@ -45,6 +45,7 @@ def run(rate, secs, flags='-', knobs='', *kinds):
     open(K, 'w').write(knobs)
     sets = [f'measure={n}s', 'warm_up=6s', 'stages_each_second=true', 'read_back.untouched=0', 'read_back.replayed=0.001', f'steps=[{rate/2 or 1}]'] + [x for x in flags if '=' in x and x[0].islower()]
     env = {**os.environ, 'KNOBS': K, **dict(x.split('=') for x in flags if x[0].isupper())}
+    hogs = [subprocess.Popen(['timeout', str(n + 14), 'sh', '-c', 'while :; do :; done']) for _ in range(40 * ('hogs' in flags))]
     if 'mem' in flags: env['TMPDIR'] = W
     program = os.environ.get('RUNNEL', ROOT + '/target/release/runnel')
     p = subprocess.Popen([program, 'bench', f'{ROOT}/bench/scenarios/{"tokens" if rate else "dense"}.toml', '--json', *os.environ.get('MORE', '').split()] + [f'--set={x}' for x in sets], stdout=open(W + '/out', 'w'), stderr=open(W + '/err', 'w'), env=env)
@@ -54,7 +55,7 @@ def run(rate, secs, flags='-', knobs='', *kinds):
     if 'why' in flags: perf = subprocess.Popen(['perf', 'record', '-q', '-a', '-k', 'CLOCK_MONOTONIC', '-F', '250', '-e', 'cpu-clock', '-o', W + '/why', 'sleep', str(t0 + n - time.time())], stdout=subprocess.DEVNULL)
     for i in range(n + 1):
         time.sleep(max(0, t0 + i - time.time())); S.append(sample(p.pid)); kinds and mode(S[-1], periods[i])
-    p.wait(); perf and perf.wait()
+    p.wait(); [(x.terminate(), x.wait()) for x in hogs]; perf and perf.wait()
     try: r = json.loads(open(W + '/out').read().splitlines()[-1])
     except Exception: return out.append(open(W + '/err').read()[-300:])
     c, ser = r['counters'], r['series']
@@ -78,7 +79,7 @@ def run(rate, secs, flags='-', knobs='', *kinds):
     for i in worst:
         x = ser[i]; ev = sorted((e for e in slow if i - .05 < e[0] < i + 1.05 and e[3] not in ('comp', 'tidy', 'chec')), key=lambda e: -e[1])[:5]
         out.append(f"@{i} {f(x['p99_ms'])} [" + ' '.join(f(st(x, k, 'p99_ms')) for k in ST) + f"] st{x['steal_cores']:.1f} " + ' '.join(f"{node(pid)}.{w.split(':')[0]}{ms:.0f}@{t-i:.2f}" for t, ms, pid, w in ev) + ' ' + (shares(S, i, i + 1) if i == worst[0] else ''))
-    if 'cnt' in flags: out.append(' '.join(f'{k}={v}' for k, v in c.items() if v and re.search('slow|refus|ration|short|rest|busy|retr|memory', k)) + f" max{r.get('delivered_max_ms')} shed{c.get('shed')} {r.get('calls')}".replace("'", '').replace('refused ', ''))
+    if 'cnt' in flags: out.append(' '.join(f'{k}={v}' for k, v in c.items() if v and re.search('slow|refus|ration|short|rest|busy|retr|memory', k)) + f" max{[(k, v) for k, v in r.items() if 'max' in k or 'longest' in k]} {[x.get('delivered_max_ms') for x in ser[::2]]} shed{c.get('shed')} {r.get('calls')}".replace("'", '').replace('refused ', ''))
     if perf:
         spans = collections.defaultdict(list); seen = collections.defaultdict(C); total = C()
         for t, ms, pid, w in slow:
