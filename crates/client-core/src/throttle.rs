@@ -27,7 +27,7 @@ const SLOW_DOWN_LASTS: Duration = Duration::from_millis(200);
 /// How often [`Pressure`] looks at the number of unanswered calls, and how often it must find a new record.
 const SAMPLE_PERIOD: Duration = Duration::from_millis(500);
 const RISING_SAMPLES: u32 = 5;
-/// An overload is over when no node has said `slow_down` for this long.
+/// An overload is over when no node has complained for this long.
 const OVERLOAD_LINGERS: Duration = Duration::from_secs(2);
 /// Under pressure, a channel that has had sends waiting for this long takes no more until they have left.
 const MAX_TIME_BEHIND: Duration = Duration::from_millis(400);
@@ -225,6 +225,12 @@ impl<T> Throttle<T> {
     }
 }
 
+/// Whether a send's refusal says that its node is behind. That is all that one with a slow disk says, since it reads its clients in
+/// time. A refusal that names a limit is about a share, which a sender can wait for.
+pub fn refuses_all(error: &Error) -> bool {
+    *error == Code::Overloaded.into()
+}
+
 /// Tells an application that keeps sending faster than a node can take from one that has sent a burst, or that
 /// bounds its unanswered sends. Only the first has more and more of them, for seconds on end.
 ///
@@ -240,7 +246,7 @@ struct Overload<Mark> {
     /// The record of unanswered calls in this overload, and how many samples have set one.
     most_unanswered: usize,
     rises: u32,
-    /// Of each recent `slow_down`.
+    /// Of each recent complaint.
     marks: VecDeque<(Instant, Mark)>,
 }
 
@@ -251,12 +257,12 @@ impl<Node, Mark> Default for Pressure<Node, Mark> {
 }
 
 impl<Node: Ord, Mark: Copy> Pressure<Node, Mark> {
-    /// A node has said `slow_down`, while the client has so many unanswered calls, and has made its sends up to `mark`.
+    /// A node has said `slow_down` or [is refusing all sends](refuses_all), while the client has so many unanswered calls, and has made its sends up to `mark`.
     /// Gives the mark before which the sends that wait for that node have waited too long, if the client is under pressure.
     /// Only a node that is serving says this, so no send is refused for having waited out a failover.
     ///
     /// `unanswered` counts the calls to all nodes, since those of a sender that bounds them gather at the slowest.
-    pub fn slow_down(&mut self, now: Instant, node: Node, unanswered: usize, mark: Mark) -> Option<Mark> {
+    pub fn complain(&mut self, now: Instant, node: Node, unanswered: usize, mark: Mark) -> Option<Mark> {
         self.0.retain(|_, overload| now < overload.until);
         let overload = self.0.entry(node).or_insert_with(|| Overload {
             until: now,
@@ -304,7 +310,7 @@ mod tests {
         let (start, mut pressure, mut refused) = (Instant::now(), Pressure::default(), BTreeSet::new());
         for step in 0..300 {
             let (now, node) = (start + Duration::from_millis(100 * step), complainer(step));
-            refused.extend(pressure.slow_down(now, node, 100 * step as usize, step).map(|_| node));
+            refused.extend(pressure.complain(now, node, 100 * step as usize, step).map(|_| node));
             refused.extend((0..40).filter(|&node| pressure.refuses(now, || Some((node, MAX_TIME_BEHIND)))));
         }
         refused

@@ -141,6 +141,11 @@ impl Session {
         self.overload.as_ref().map_or(Duration::ZERO, |it| it.throttle.time_behind(now, last_throttled))
     }
 
+    /// Whether some sends have been refused, and wait for the answers of the others.
+    pub fn has_refusals(&self) -> bool {
+        self.overload.as_ref().is_some_and(|it| !it.refused.is_empty())
+    }
+
     pub fn slow_down(&mut self, now: Instant) {
         let in_flight = self.in_flight();
         self.overload.get_or_insert_default().throttle.slow_down(now, in_flight);

@@ -10,7 +10,7 @@ use bytes::{Bytes, BytesMut};
 use foldhash::HashMap;
 use runnel_check::Promise;
 use runnel_client::protocol::CallId;
-use runnel_client::protocol::throttle::Pressure;
+use runnel_client::protocol::throttle::{Pressure, refuses_all};
 use runnel_proto::frame::{PlainDelivery, PlainEvent};
 use runnel_proto::limits::{DEFAULT_WINDOW, window_cost};
 use runnel_proto::wire::{
@@ -455,7 +455,15 @@ impl Worker {
             return Ok(());
         };
         match (self.routing.open_session(link, shard), event) {
-            (Some(session), event::Kind::Answer(answer)) => self.on_answer(session, answer),
+            (Some(session), event::Kind::Answer(answer)) => {
+                // As in the library, once for each pause.
+                let complains = matches!(&answer.kind, Some(answer::Kind::Refused(error)) if refuses_all(error))
+                    && !self.sessions[session.0 as usize].has_refusals();
+                self.on_answer(session, answer);
+                if complains {
+                    self.on_complaint(link);
+                }
+            }
             (Some(session), event::Kind::Delivery(delivery)) => self.on_delivery(session, delivery),
             (Some(session), event::Kind::Interrupt(interrupt)) => self.on_interrupt(session, interrupt),
             (Some(session), event::Kind::Invite(invite)) => self.on_invite(session, invite),
@@ -465,16 +473,17 @@ impl Worker {
     }
 
     fn on_slow_down(&mut self, link: LinkId) {
-        let mut unanswered = 0;
-        for (id, is_on_link) in self.routing.sessions_beside(link) {
-            let session = &mut self.sessions[id.0 as usize];
-            unanswered += session.backlog();
-            if is_on_link {
-                session.slow_down(self.instant);
-            }
+        for (id, _) in self.routing.sessions_beside(link).filter(|&(_, is_on_link)| is_on_link) {
+            self.sessions[id.0 as usize].slow_down(self.instant);
         }
+        self.on_complaint(link);
+    }
+
+    fn on_complaint(&mut self, link: LinkId) {
+        let backlog = |(id, _): (SessionId, bool)| self.sessions[id.0 as usize].backlog();
+        let unanswered = self.routing.sessions_beside(link).map(backlog).sum();
         let Some(limit) =
-            self.pressures[link.agent()].slow_down(self.instant, link.node(), unanswered, self.now)
+            self.pressures[link.agent()].complain(self.instant, link.node(), unanswered, self.now)
         else {
             return;
         };

@@ -15,6 +15,7 @@ use crate::connection::Haste;
 use crate::outcome::{Failure, Reply};
 use crate::pipelines::{ChannelKey, Place, Sender, Slot};
 use crate::session::State;
+use crate::throttle::refuses_all;
 use crate::time::Instant;
 
 /// A send that has waited long is refused if it has less than this left, since it would probably end as unknown.
@@ -143,11 +144,14 @@ impl Machine {
     }
 
     pub(super) fn handle_slow_down(&mut self, now: Instant, from: ConnectionId) {
-        let overdue = self.pressure.slow_down(now, from, self.queued.calls, CallId(self.last_call + 1));
         for session in self.sessions.values_mut().filter(|session| session.connection() == Some(from)) {
             session.throttle.slow_down(now, session.sends_in_flight());
         }
-        if let Some(limit) = overdue {
+        self.handle_complaint(now, from);
+    }
+
+    fn handle_complaint(&mut self, now: Instant, from: ConnectionId) {
+        if let Some(limit) = self.pressure.complain(now, from, self.queued.calls, CallId(self.last_call + 1)) {
             for shard in self.shards_where(|session| session.state() == State::Open(from)) {
                 self.refuse_overdue(shard, limit);
             }
@@ -212,8 +216,12 @@ impl Machine {
             self.session(shard).throttle.insert_again(now, id, call);
         }
         let session = self.session(shard);
+        let complainer = session.connection().filter(|_| refuses_all(&error));
         if is_repeated && let Some(until) = session.throttle.back_off(now, error, session.sends_in_flight()) {
             self.agenda.set(until, Timer::Unpause(shard));
+            if let Some(from) = complainer {
+                self.handle_complaint(now, from);
+            }
         }
     }
 

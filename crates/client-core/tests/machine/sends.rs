@@ -256,6 +256,26 @@ fn under_pressure_a_send_that_has_waited_long_is_refused_with_all_that_are_behin
 }
 
 #[test]
+fn a_node_that_refuses_all_sends_is_pressed_though_it_never_says_slow_down() {
+    let limit = runnel_proto::Error::new(Code::Overloaded, "too many lookups");
+    for (error, per_refusal, outcome) in [
+        (Code::Overloaded.into(), 10, "refused OVERLOADED"),
+        (Code::Overloaded.into(), 0, "waiting"),
+        (limit, 10, "waiting"),
+    ] {
+        let mut stage = open(config());
+        let first = stage.send("first");
+        for number in 2..13 {
+            written(&mut stage);
+            stage.answer(1, number, answer::Kind::Refused(runnel_proto::Error::clone(&error)));
+            (0..per_refusal).for_each(|_| _ = stage.send("more"));
+            stage.wait(250);
+        }
+        assert_eq!(stage.outcome(first), outcome);
+    }
+}
+
+#[test]
 fn neither_a_burst_nor_a_failover_under_pressure_has_old_sends_refused() {
     let is_refused = |stage: &Stage, call| stage.outcome(call).starts_with("refused");
     let mut stage = open(config());
