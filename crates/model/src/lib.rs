@@ -20,7 +20,6 @@ pub mod fingerprint;
 pub mod handles;
 pub mod ids;
 pub mod memory;
-pub mod knobs;
 pub mod message;
 pub mod notes;
 pub mod packing;

@@ -363,8 +363,6 @@ impl Engine<'_, '_> {
         let ended = Instant::now();
         if had_several {
             self.budget.spend(ended);
-            runnel_model::knobs::note("pause", began);
-if now.elapsed() > Duration::from_millis(3) { runnel_model::knobs::note(&format!("EVctl:{}", rustix::thread::gettid().as_raw_nonzero()), now); }
             self.pauses += 1;
             self.time_paused += ended - began;
             self.stages.record(Stage::Pause, ended - began, 1);

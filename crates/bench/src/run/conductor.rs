@@ -55,7 +55,6 @@ impl Conductor<'_> {
         let schedule = self.schedule()?;
         stage.schedule.set(schedule).expect("a run has one schedule");
 
-        if let Ok(path) = std::env::var("KNOBS") { std::fs::write(path + ".start", schedule.start.0.to_string())?; }
         let addresses = self.addresses()?;
         let folders = self
             .director

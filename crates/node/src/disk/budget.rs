@@ -232,7 +232,6 @@ impl Background {
     /// Only the work that every busy node has, and that starts no threads, which would inherit the class.
     fn may_stand_back(&self, task: Task, began: Instant) -> bool {
         matches!(task, Task::Checkpoint | Task::Merge | Task::Tidying)
-            && !runnel_model::knobs::on("c")
             && self.workers.load(Relaxed) > 1
             && self.urgency(task, began) == Urgency::NONE
     }

@@ -53,7 +53,6 @@ impl LogThread {
                     Err(error) => return synced(Err(error)),
                 };
                 let ended_at = Instant::now();
-                runnel_model::knobs::note(&format!("log:{}", rustix::thread::gettid().as_raw_nonzero()), began_at);
                 writer.record_duration(ended_at - began_at);
                 synced(Ok(Synced { end, mark, bytes, opened_at, began_at, ended_at }));
                 background.count_sync(ended_at - began_at);

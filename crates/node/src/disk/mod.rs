@@ -141,7 +141,7 @@ impl<R: Fn(Result<Done, Error>)> Worker<R> {
         work: impl FnOnce(&Store, &mut Vec<Done>) -> Result<bool, Error>,
     ) -> bool {
         let mut news = Vec::new();
-        let result = runnel_model::knobs::timed("bg", || work(&self.store, &mut news));
+        let result = work(&self.store, &mut news);
         news.into_iter().map(Ok).for_each(&self.report);
         result.unwrap_or_else(|error| {
             self.damage.note(kind, &error);

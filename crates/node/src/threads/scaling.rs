@@ -105,12 +105,9 @@ impl<'scope, 'env> Scaling<'scope, 'env> {
             false if let Some(workers) = for_replay => workers.min(most),
             false => self.policy.review(load, most),
         };
-        let wanted = runnel_model::knobs::get("w").map_or(wanted, |it| (it as usize).min(paused.shared.broker.max_workers()));
-if wanted != load.workers { runnel_model::knobs::note(&format!("EVw{wanted}"), now); }
         let workers = self.start_threads(wanted, paused, now);
         if workers > 1 {
             let interval = load.client_interval(self.active_clients, self.work_per_second);
-let interval = runnel_model::knobs::get("iv").map_or(interval, Duration::from_micros);
             for thread in paused.workers.iter_mut() {
                 paused.shared.network.set_client_interval(&mut thread.poller, interval);
             }

@@ -91,7 +91,6 @@ impl WorkerThread {
         self.post_mail(shared);
         self.ask_for_news(shared);
         self.alarm_at = self.next_step_at(shared);
-        if began.elapsed() > Duration::from_millis(8) { runnel_model::knobs::note(&format!("step:{}", rustix::thread::gettid().as_raw_nonzero()), began); }
         self.count_step(began.elapsed(), pace, &shared.disk);
         if shared.control_requests.end_step(self.index) {
             shared.control_requests.ask(Urgency::AtOnce);
