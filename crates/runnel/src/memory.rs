@@ -38,16 +38,12 @@ pub fn fit(usual: u64) -> u64 {
 /// allocator would split the huge pages that are most in use. So such a node keeps it, while it has plenty (journal 5031).
 pub fn tune_allocator(is_busy: bool) {
     use mimalloc::sys::{mi_option_arena_purge_immediate_size, mi_option_arena_purge_mult, mi_option_purge_delay};
-    let keeps = is_busy && resident().zip(*LIMIT).is_some_and(|(resident, limit)| has_plenty(resident, limit));
+    let keeps = is_busy && resident().zip(*LIMIT).is_some_and(|(resident, limit)| resident < limit / 4);
     // Without any delay, what is freed meanwhile would never go back. A block of the second size goes back at once.
     let (delay_ms, immediate_kib) = if keeps { (3_600_000, 1 << 20) } else { (250, 32 << 10) };
     mimalloc::option_set(mi_option_purge_delay, delay_ms);
     mimalloc::option_set(mi_option_arena_purge_immediate_size, immediate_kib);
     mimalloc::option_set(mi_option_arena_purge_mult, 1);
-}
-
-fn has_plenty(resident: u64, limit: u64) -> bool {
-    resident < limit / 4
 }
 
 fn resident() -> Option<u64> {

@@ -21,8 +21,8 @@ use crate::worker::{CheckpointPlan, Collected, Worker};
 
 /// A node whose checkpoints come closer together than this needs its disk for the log, and sorts no history.
 const SORTING_INTERVAL: Duration = Duration::from_secs(1);
-/// Only much work brings checkpoints closer together than this.
-const FREQUENT_INTERVAL: Duration = Duration::from_secs(4);
+/// Checkpoints are frequent no longer once none has begun for this long.
+const PEAK_LINGERS: Duration = Duration::from_secs(4);
 /// A checkpoint is deferred only until the node has so many times the usual work.
 const MAX_DEFERRED_WORK: u64 = 2;
 /// However busy the node is, one is due after so many times `checkpoint_bytes`. Sends are refused at eight times.
@@ -110,10 +110,10 @@ impl Node {
             || self.view.memory.is_unsaved_short
     }
 
-    /// Whether checkpoints follow each other so closely that the memory of one will soon be needed for the next.
+    /// Whether the node has so much work that the memory of one checkpoint is needed for the next within a second.
     pub fn are_checkpoints_frequent(&self) -> bool {
-        let Checkpoints { last, interval, .. } = self.checkpoints;
-        self.counters().checkpoints > 1 && interval.max(self.now.since(last.at)) < FREQUENT_INTERVAL
+        let Checkpoints { last, work_per_spacing, .. } = self.checkpoints;
+        work_per_spacing > self.view.config.checkpoint_bytes && self.now < last.at + PEAK_LINGERS
     }
 
     pub(super) fn continue_checkpoint(&mut self, driver: &mut impl Driver<Node>) -> Result<(), Distrusted> {
