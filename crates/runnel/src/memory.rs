@@ -37,7 +37,9 @@ pub fn fit(usual: u64) -> u64 {
 /// A busy node needs the same memory again at once. The system would clear it anew in the middle of workers' steps, and the
 /// allocator would split the huge pages that are most in use. So such a node keeps it, while it has plenty (journal 5031).
 pub fn tune_allocator(is_busy: bool) {
-    use mimalloc::sys::{mi_option_arena_purge_immediate_size, mi_option_arena_purge_mult, mi_option_purge_delay};
+    use mimalloc::sys::{
+        mi_option_arena_purge_immediate_size, mi_option_arena_purge_mult, mi_option_purge_delay,
+    };
     let keeps = is_busy && resident().zip(*LIMIT).is_some_and(|(resident, limit)| resident < limit / 4);
     // Without any delay, what is freed meanwhile would never go back. A block of the second size goes back at once.
     let (delay_ms, immediate_kib) = if keeps { (3_600_000, 1 << 20) } else { (250, 32 << 10) };

@@ -151,7 +151,8 @@ impl Machine {
     }
 
     fn handle_complaint(&mut self, now: Instant, from: ConnectionId) {
-        if let Some(limit) = self.pressure.complain(now, from, self.queued.calls, CallId(self.last_call + 1)) {
+        if let Some(limit) = self.pressure.complain(now, from, self.queued.calls, CallId(self.last_call + 1))
+        {
             for shard in self.shards_where(|session| session.state() == State::Open(from)) {
                 self.refuse_overdue(shard, limit);
             }

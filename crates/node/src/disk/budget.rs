@@ -205,7 +205,15 @@ impl Background {
     fn run_metered<T>(self: &Arc<Self>, task: Task, waits_for_bucket: bool, work: impl FnOnce() -> T) -> T {
         let (background, piece) = (Arc::clone(self), Stopwatch::start());
         let (began, urgency_due_at, standing_back) = (piece.began, piece.began, None);
-        RUNNING.set(Some(Running { background, task, began, piece, waits_for_bucket, standing_back, urgency_due_at }));
+        RUNNING.set(Some(Running {
+            background,
+            task,
+            began,
+            piece,
+            waits_for_bucket,
+            standing_back,
+            urgency_due_at,
+        }));
         let result = work();
         RUNNING.take().expect("work does not nest").end_piece();
         result
@@ -233,7 +241,7 @@ impl Background {
     fn may_stand_back(&self, task: Task, began: Instant) -> bool {
         matches!(task, Task::Checkpoint | Task::Merge | Task::Tidying)
             && self.workers.load(Relaxed) > 1
-            && self.urgency(task, began) == Urgency::NONE
+            && self.urgency(task, began) < Urgency::FULL
     }
 
     fn urgency(&self, task: Task, began: Instant) -> Urgency {

@@ -10,9 +10,9 @@ use runnel_model::storage::Placed;
 use runnel_proto::wire::Topic;
 use runnel_proto::{Code, Position};
 
-use crate::prefetch::prefetch_ahead;
 use super::apply::Caller;
 use super::{Outcome, Pending, State};
+use crate::prefetch::prefetch_ahead;
 
 /// An expected last position that is never met.
 const NO_CHANNEL_S_LAST: Position = Position::new(0, u64::MAX);

@@ -92,7 +92,8 @@ struct Remembered {
 }
 
 impl Remembered {
-    const BLANK: Remembered = Remembered { number: 0, fingerprint: Fingerprint([0; 4]), outcome: Outcome::Done };
+    const BLANK: Remembered =
+        Remembered { number: 0, fingerprint: Fingerprint([0; 4]), outcome: Outcome::Done };
 
     /// How far this call's number lies below `last`, the highest in its session.
     fn distance_below(&self, last: u64) -> u64 {
