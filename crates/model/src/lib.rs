@@ -23,6 +23,7 @@ pub mod memory;
 pub mod message;
 pub mod notes;
 pub mod packing;
+pub mod prefetch;
 pub mod read_queue;
 pub mod shares;
 pub mod stats;

@@ -12,6 +12,7 @@ use runnel_proto::{Code, Position};
 
 use super::apply::Caller;
 use super::{Outcome, Pending, State};
+use crate::prefetch::prefetch_ahead;
 
 /// An expected last position that is never met.
 const NO_CHANNEL_S_LAST: Position = Position::new(0, u64::MAX);
@@ -37,7 +38,8 @@ impl State {
         let (time, mut lives) = (self.summary.time, self.summary.lives);
         let eras = self.summary.eras(topic).ok_or(Code::UnknownTopic)?;
         eras.stats.admit(eras.topic(), !record.is_in_use(), true, time)?;
-        let run = record.send(eras.topic(), (time, self.latest), message, &mut lives)?;
+        record.accept_send(eras.topic(), self.latest, &mut lives)?;
+        let run = record.push(eras.topic().history, time, message);
         self.summary.lives = lives;
         self.place(topic, record, message.location, run);
         self.note_writer(caller, record, message.size.into());
@@ -168,5 +170,6 @@ impl State {
         }
         let Location { address, length } = location;
         self.placed.push(Placed { topic, position, address, length, time });
+        prefetch_ahead(&self.placed, 8);
     }
 }
