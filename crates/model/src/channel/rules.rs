@@ -224,8 +224,7 @@ impl Record {
         Ok(())
     }
 
-    /// Accepts a message and pushes it.
-    #[cfg(test)]
+    /// Accepts a message and pushes it. A shard calls the two by themselves, since a run within a result is copied for each message.
     pub fn send(
         &mut self,
         topic: &Topic,
