@@ -52,6 +52,8 @@ When you add an entry, add one line for it to the list where it belongs.
 - [198](198-the-long-run.md) The first long run on 40 machines, and a floor for the election timeout after a mistaken election.
 - [1700](1700-leaders-leave-a-gray-node.md) Leaders leave a node that loses packets or syncs slowly, and a drained zone.
 - [1701](1701-stalls-at-the-peak.md) What failovers, restarts and growth cost at 1M messages a second, handovers that timed out, and the pace of catching up.
+- [5000](5000-catching-up-with-what-is-to-spare.md) Only a strained leader paces a follower that catches up, so that the next fault finds it ready.
+- [5001](5001-the-timeout-comes-back.md) The floor of the election timeout lasts only while stalls recur, and one late follower holds no election up.
 
 ## Lost, old and damaged disks
 
@@ -451,3 +453,6 @@ When you add an entry, add one line for it to the list where it belongs.
 - [4697](4697-a-streaming-body-was-no-ordinary-writer.md) A streaming body was no ordinary writer.
 - [4731](4731-an-effect-apart-from-its-outcome.md) With a transform, the AI SDK's adapter stores a call's effect apart from its outcome.
 - [4890](4890-fixes-and-the-faults-of-fixes.md) The open bugs, what was fixed since `38686322`, the faults that the fixes had, and what they cost.
+- [4903](4903-the-nightly-cases-after-the-fixes.md) What the nightly cases showed after the fixes, and a list of their own for those of open bugs.
+- [4960](4960-which-objects-turns-share.md) A handler is called twice to learn which of its context's objects turns share.
+- [4964](4964-three-proofs-tried-again.md) The proofs about a remote graph and a copied skip, tried again.

@@ -1004,3 +1004,14 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [4519](4519-four-bugs-that-stay-open.md) Four bugs that stay open.
 - [4520](4520-the-judge-did-not-know-an-unfit-disk-s-minute.md) The judge did not know an unfit disk's minute.
 - [4521](4521-the-standby-s-judge-looked-in-the-wrong-order.md) The standby's judge looked in the wrong order.
+- [4900](4900-a-test-s-relay-left-a-socket-open.md) A test's relay left a socket open, which failed CI now and then.
+- [4901](4901-a-test-passed-by-a-race-of-two-timeouts.md) A TypeScript test passed only by a race of two timeouts.
+- [4902](4902-two-threads-made-gevent-s-first-hub.md) Under gevent, a blocking client with a token function could hang or crash at its first call.
+- [4961](4961-a-hook-changed-a-context-twice.md) A hook changed a context twice.
+- [4962](4962-a-context-lost-changes-and-references.md) A context lost changes and references.
+- [4963](4963-a-short-suspension-lost-usage.md) A short suspension lost usage.
+- [4965](4965-a-watch-began-late-and-a-caller-waited.md) A watch began late, and an A2A caller waited without a limit.
+- [4930](4930-a-woken-server-revived-a-deleted-conversation.md) A woken server revived a deleted conversation.
+- [4931](4931-new-fields-changed-a-fingerprint.md) New fields changed a call's fingerprint.
+- [4932](4932-an-erasure-passed-over-backups-of-folders.md) An erasure passed over backups of folders.
+- [4933](4933-four-bugs-that-a-second-look-left-open.md) Four bugs that a second look left open.

@@ -15,6 +15,7 @@ mod output;
 mod packing;
 mod poller;
 mod relaying;
+mod spacing;
 mod traffic;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -87,6 +88,10 @@ pub struct Network {
     always_packs: bool,
     packing_rest: packing::Rest,
     packing_reviewed_at: Instant,
+    /// A busy client and the node each write to the other only once in this time.
+    write_slot: Duration,
+    /// For tests, it is drawn anew at each review.
+    shuffles_slots: bool,
     intake: Arc<Intake>,
     /// What the broker was last told.
     was_short_of_buffers: bool,
@@ -158,6 +163,8 @@ impl Network {
             always_packs: config.always_packs,
             packing_rest: Default::default(),
             packing_reviewed_at: clock.now(),
+            write_slot: Duration::ZERO,
+            shuffles_slots: config.shuffles_workers,
             intake: Intake::new(&config.limits),
             was_short_of_buffers: false,
             own_ip,
@@ -436,6 +443,7 @@ impl Network {
         self.hurry(broker);
         self.review_traffic(broker);
         self.review_packing(broker);
+        self.review_spacing(broker);
         self.tell_held_back(broker);
         self.close_stalled(broker);
         self.recount_buffered(broker);

@@ -71,8 +71,9 @@ impl Pace {
     }
 
     /// Sleeps for what is left of the interval, or of `spacing` until `due`. Sockets that fill meanwhile wake nobody.
-    pub fn gather(&self, spacing: Duration, due: Instant) {
-        let until = (self.iteration_began + self.interval).max(due.min(self.iteration_began + spacing));
+    pub fn gather(&self, spacing: Duration, due: Instant, has_interval: bool) {
+        let interval = if has_interval { self.interval } else { Duration::ZERO };
+        let until = (self.iteration_began + interval).max(due.min(self.iteration_began + spacing));
         if let Some(rest) = until.checked_duration_since(Instant::now()) {
             std::thread::sleep(rest);
         }

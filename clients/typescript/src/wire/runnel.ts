@@ -413,6 +413,7 @@ export interface Event {
     | { $case: "renewed"; value: Renewed }
     | { $case: "finished"; value: Finished }
     | { $case: "slowDown"; value: Empty }
+    | { $case: "spacing"; value: number }
     | { $case: "unheard"; value: Unheard }
     | { $case: "invite"; value: Invite }
     | { $case: "backupStatus"; value: BackupStatus }
@@ -678,6 +679,7 @@ export interface Append {
   expectedLife: bigint;
   removes: Uint8Array;
   notAfter: bigint;
+  notDeletedSince: bigint;
 }
 
 export const Append_Mode = { ANY: "ANY", EXISTING: "EXISTING", NEW: "NEW" } as const;
@@ -1843,6 +1845,9 @@ export const Event: MessageFns<Event> = {
       case "slowDown":
         Empty.encode(message.kind.value, writer.uint32(482).fork()).join();
         break;
+      case "spacing":
+        writer.uint32(40808).uint32(message.kind.value);
+        break;
       case "unheard":
         Unheard.encode(message.kind.value, writer.uint32(29922).fork()).join();
         break;
@@ -2022,6 +2027,14 @@ export const Event: MessageFns<Event> = {
             }
 
             message.kind = { $case: "slowDown", value: Empty.decode(reader, reader.uint32()) };
+            continue;
+          }
+          case 5101: {
+            if (tag !== 40808) {
+              break;
+            }
+
+            message.kind = { $case: "spacing", value: reader.uint32() };
             continue;
           }
           case 3740: {
@@ -5007,6 +5020,7 @@ function createBaseAppend(): Append {
     expectedLife: 0n,
     removes: new Uint8Array(0),
     notAfter: 0n,
+    notDeletedSince: 0n,
   };
 }
 
@@ -5062,6 +5076,12 @@ export const Append: MessageFns<Append> = {
         throw new globalThis.Error("value provided for field message.notAfter of type uint64 too large");
       }
       writer.uint32(264).uint64(message.notAfter);
+    }
+    if (message.notDeletedSince !== 0n) {
+      if (BigInt.asUintN(64, message.notDeletedSince) !== message.notDeletedSince) {
+        throw new globalThis.Error("value provided for field message.notDeletedSince of type uint64 too large");
+      }
+      writer.uint32(272).uint64(message.notDeletedSince);
     }
     return writer;
   },
@@ -5189,6 +5209,14 @@ export const Append: MessageFns<Append> = {
             }
 
             message.notAfter = reader.uint64() as bigint;
+            continue;
+          }
+          case 34: {
+            if (tag !== 272) {
+              break;
+            }
+
+            message.notDeletedSince = reader.uint64() as bigint;
             continue;
           }
         }

@@ -8,9 +8,12 @@ use mio::net::TcpStream;
 use mio::{Interest, Registry, Token};
 use runnel_proto::frame::{self, Caller};
 use runnel_proto::packing;
+use runnel_proto::spacing::Spacing;
 use runnel_proto::wire::{Request, request};
 use runnel_tls::Tls;
 use rustls::ClientConnection;
+
+use crate::time::Moment;
 
 pub struct Connection {
     socket: TcpStream,
@@ -21,6 +24,7 @@ pub struct Connection {
     /// Plain bytes that have yet to be taken as frames.
     received: BytesMut,
     packing: packing::Client,
+    pub spacing: Spacing,
 }
 
 impl Connection {
@@ -46,6 +50,7 @@ impl Connection {
             unsent: vec![],
             received: BytesMut::new(),
             packing: packing::Client::default(),
+            spacing: Spacing::default(),
         };
         connection.enqueue(Caller::Client.preamble().to_vec())?;
         Ok(connection)
@@ -59,8 +64,15 @@ impl Connection {
         }
     }
 
-    /// Writes as much as the socket takes.
-    pub fn flush(&mut self) -> io::Result<()> {
+    /// Writes as much as the socket takes, unless the node has asked for a wait.
+    pub fn flush(&mut self, now: Moment) -> io::Result<()> {
+        let now = now.since(Moment(0));
+        if !self.spacing.wait(now).is_zero() {
+            return Ok(());
+        }
+        if !self.requests.is_empty() {
+            self.spacing.note_write(now);
+        }
         let frames = self.packing.pack(self.requests.take());
         self.enqueue(frames)?;
         if !self.unsent.is_empty() {

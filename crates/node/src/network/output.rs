@@ -111,13 +111,11 @@ impl Poller {
         let mut keys = std::mem::take(&mut self.to_write).into_iter();
         for key in keys.by_ref() {
             self.with(key, network, |poller, connection| {
-                let has_had_turn =
-                    poller.has_client_interval() && connection.written_in_pass == Some(poller.pass_began_at);
-                if (!is_over || has_had_turn) && connection.staged.len() < LARGE_WRITE_BYTES {
+                let has_turn = is_over && poller.take_write_turn(connection, network);
+                if !has_turn && connection.staged.len() < LARGE_WRITE_BYTES {
                     poller.to_write.extend((!connection.staged.is_empty()).then_some(key));
                     return Ok(());
                 }
-                connection.written_in_pass = Some(poller.pass_began_at);
                 connection.flush(broker, &network.totals)
             });
             if is_over && (must_stop() || self.is_slice_over()) {
@@ -130,6 +128,8 @@ impl Poller {
             // A client that was written to when it was read, and has had more output since, is listed twice.
             self.to_write.sort_unstable();
             self.to_write.dedup();
+        }
+        if is_over && !self.is_write_due && self.begins_slot(network) {
             let halfway = self.pass_began_at + self.pass_began_at.elapsed() / 2;
             for (made_at, bytes) in self.unwritten.extract_if(.., |(made_at, _)| *made_at <= halfway) {
                 self.stages.record(Stage::Output, halfway - made_at, bytes);

@@ -62,7 +62,7 @@ pub struct Poller {
     clients_due_at: Instant,
     /// When the present pass over the clients began, and the one before it.
     pub(super) pass_began_at: Instant,
-    previous_pass_began_at: Instant,
+    pub(super) previous_pass_began_at: Instant,
     is_pass_sliced: bool,
     /// When this step's slice of the pass ends.
     slice_ends_at: Option<Instant>,
@@ -285,6 +285,9 @@ impl Poller {
         self.clients_due_at = self.clock.next_multiple_of(self.client_interval);
         self.previous_pass_began_at = std::mem::replace(&mut self.pass_began_at, now);
         self.is_write_due = true;
+        if network.spaces_writes() {
+            self.sort_writes_by_host(network);
+        }
         // There is room for an event of every connection, so one call finds them all.
         let wanted = network.connections.len().next_power_of_two();
         let kept = self.client_events.take().filter(|events| events.capacity() >= wanted);
@@ -341,7 +344,7 @@ impl Poller {
         let mut total = 0;
         self.with(key, network, |poller, connection| {
             connection.queued = false;
-            if poller.is_write_due && !connection.staged.is_empty() {
+            if poller.is_write_due && !connection.staged.is_empty() && !network.spaces_writes() {
                 // The write carries TCP's acknowledgment, and the read finds the socket in the processor's cache. If the
                 // write fails, the client's last calls must still be read.
                 connection.written_in_pass = Some(poller.pass_began_at);
@@ -370,6 +373,7 @@ impl Poller {
                 if count > 0 {
                     connection.read_at = now;
                     tell_progress(connection, now, broker);
+                    poller.tell_spacing(key, connection, network);
                 }
             }
             poller.queue(key, connection);
