@@ -456,3 +456,6 @@ When you add an entry, add one line for it to the list where it belongs.
 - [4903](4903-the-nightly-cases-after-the-fixes.md) What the nightly cases showed after the fixes, and a list of their own for those of open bugs.
 - [4960](4960-which-objects-turns-share.md) A handler is called twice to learn which of its context's objects turns share.
 - [4964](4964-three-proofs-tried-again.md) The proofs about a remote graph and a copied skip, tried again.
+- [5030](5030-the-bad-seconds-of-three-nodes.md) The bad seconds of three nodes are the host's, new memory's and merges'. The table before and after.
+- [5031](5031-a-peak-keeps-its-freed-memory.md) A node at its peak keeps its freed memory, since giving it back split its busiest huge pages.
+- [5032](5032-background-work-stands-back.md) Checkpoints, merges and reclaiming run in the idle class, and a watcher keeps them from starving.
