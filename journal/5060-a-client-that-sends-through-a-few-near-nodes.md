@@ -3,11 +3,12 @@
 **Problem.** On [forty machines](4020-where-the-time-goes-on-forty-machines.md) the tunnels take more CPU than Runnel, and seven of eight packets are clients'. An echo of 43,000 writes a second
 from each machine had a median of 27 ms over 40 hosts, and 4.5 ms over 4. Gateways would cut packets and pairs of machines, and add two crossings to each way of a message.
 
-**Choice.** _Open until the forty machines have run it._ On one machine it loses on every wait, as it must where packets are cheap.
+**Choice.** It is not kept. On forty machines it gains no more than [spaced writes](5101-writes-are-spaced-while-packets-queue.md), unless a host's agents share their connections, and its tail is longer.
+It costs quiet chat up to 4 ms and a failover up to 0.8 s, and on one machine it loses on every wait.
 
 ## The trial
 
-[`runnel-near`](../crates/near/src/lib.rs) lists its variables. A client keeps a logical connection to each node, with its bytes and TLS unchanged, and carries them as frames on K **trunks**.
+It is in `d2b902c4`, where `crates/near/src/lib.rs` lists its variables. A client keeps a logical connection to each node, with its bytes and TLS unchanged, and carries them as frames on K **trunks**.
 The members are cut into K runs of neighbouring ids, and a host uses one gateway in each. A gateway keeps its own streams, and forwards the rest on one trunk to each node of its group, which serves both directions.
 
 - One more thread in each process reads and writes all trunks. Workers read and write streams in memory, and learn of news from a list, so a frame costs no system call.
@@ -73,7 +74,18 @@ It also passed with workers shuffled, with messages of 600 KB, which exceed the 
 
 ## On forty machines
 
-_To be filled in: direct, K = 6, K = 6 shared and K = 1, each with its intervals, and then `tidewell` and a zone's loss for the best._
+These are one run each of 20 s at 3M a second, on the same machines, with 0.33 to 0.45 cores stolen from the mean node. The last row is of a run with [turns of 5 s](5100-between-a-proposal-and-its-commit.md#method) there. No zone was lost, and `tidewell` was not run.
+
+| The intervals of clients' trunks, and of nodes' | p50, ms | p99 | The median node's p99 | An echo beside it | A node's tunnel, in cores | Its trunks' thread |
+|---|---|---|---|---|---|---|
+| Direct | 62 | 277 | 179 | 14.5 | 1.21 | |
+| K = 6; 4 and 2 ms | 45 | 285 | 137 | 4.2 | 1.01 | 0.21 |
+| K = 6, shared; 2 and 2 ms | 37 | 290 | 198 | 3.5 | 0.88 | 0.15 |
+| K = 1; 3 and 4 ms | 53 | 7,978, and 139,689 sends failed | 7,898 | 4.8 | 1.03 | 0.19 |
+| Direct, with spaced writes | 45 | 151 | 97 | 8.4 | 1.15 | |
+
+The tunnels' queue goes, as the echo shows. But most of a message's bytes cross a node's tunnel twice more, and a slow machine now delays the messages that only pass through it. With K = 1 that was everything of its host's.
+The reports of two machines of the load are missing from all rows but the second.
 
 ## What a product would take
 

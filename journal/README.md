@@ -459,3 +459,7 @@ When you add an entry, add one line for it to the list where it belongs.
 - [5030](5030-the-bad-seconds-of-three-nodes.md) The bad seconds of three nodes are the host's, new memory's and merges'. The table before and after.
 - [5031](5031-a-peak-keeps-its-freed-memory.md) A node at its peak keeps its freed memory, since giving it back split its busiest huge pages.
 - [5032](5032-background-work-stands-back.md) Checkpoints, merges and reclaiming run in the idle class, and a watcher keeps them from starving.
+- [5100](5100-between-a-proposal-and-its-commit.md) On forty machines, over half of a commit's time is a queue that the clients' packets make.
+- [5101](5101-writes-are-spaced-while-packets-queue.md) A node and its clients space their writes while its heartbeats show a queue.
+- [5102](5102-a-node-with-steal-leads-nothing.md) A node whose host takes a quarter of its cores leads nothing.
+- [5103](5103-where-a-failover-s-time-goes.md) Where a failover's time goes on forty machines. Reattaching busy holds unasked gains nothing.
