@@ -74,7 +74,7 @@ It also passed with workers shuffled, with messages of 600 KB, which exceed the 
 
 ## On forty machines
 
-These are one run each of 20 s at 3M a second, on the same machines, with 0.33 to 0.45 cores stolen from the mean node. The last row is of a run with [turns of 5 s](5100-between-a-proposal-and-its-commit.md#method) there. No zone was lost, and `tidewell` was not run.
+These are one run each of 20 s at 3M a second, on the same machines, with 0.33 to 0.45 cores stolen from the mean node. The last row is of a run with `--no-packing` and [turns of 5 s](5100-between-a-proposal-and-its-commit.md#method) there. No zone was lost, and `tidewell` was not run.
 
 | The intervals of clients' trunks, and of nodes' | p50, ms | p99 | The median node's p99 | An echo beside it | A node's tunnel, in cores | Its trunks' thread |
 |---|---|---|---|---|---|---|

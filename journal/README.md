@@ -463,3 +463,4 @@ When you add an entry, add one line for it to the list where it belongs.
 - [5101](5101-writes-are-spaced-while-packets-queue.md) A node and its clients space their writes while its heartbeats show a queue.
 - [5102](5102-a-node-with-steal-leads-nothing.md) A node whose host takes a quarter of its cores leads nothing.
 - [5103](5103-where-a-failover-s-time-goes.md) Where a failover's time goes on forty machines. Reattaching busy holds unasked gains nothing.
+- [5060](5060-a-client-that-sends-through-a-few-near-nodes.md) A client that sends through a few near nodes gains no more than spaced writes, and is not kept.
