@@ -1016,3 +1016,4 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [4932](4932-an-erasure-passed-over-backups-of-folders.md) An erasure passed over backups of folders.
 - [4933](4933-four-bugs-that-a-second-look-left-open.md) Four bugs that a second look left open.
 - [5033](5033-a-slow-disk-never-said-slow-down.md) A node with a slow disk never said `slow_down`.
+- [5104](5104-a-bystander-was-stranded.md) The judge of repairs knew only the damaged node's excuse.

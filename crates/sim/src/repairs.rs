@@ -114,15 +114,20 @@ impl World {
             }
             // Promise 11 excepts a node that excused the isolated witness, and then lost the one that it relied on.
             self.run_for(millis(4_000));
+            let bystanders = Vec::from_iter(self.node_ids().into_iter().filter(|node| !nodes.contains(node)));
             // An excuse that was only pledged binds the node too, once it has started again with a new index.
             // The faults must allow that, or a node that waits needlessly would excuse itself.
-            let is_stranded = is_behind
-                && (may_be_excused || damage == Damage::Index && !is_one_replica)
-                && self.lacks_witnesses_without(damaged, [good, absent])
-                && ["excused_witnesses", "lacking_witnesses"]
-                    .iter()
-                    .all(|name| self.gauge(damaged, name) > 0);
-            if is_stranded {
+            let mut is_stranded = |node, may_be_bound| {
+                is_behind
+                    && may_be_bound
+                    && self.lacks_witnesses_without(node, [good, absent])
+                    && ["excused_witnesses", "lacking_witnesses"]
+                        .iter()
+                        .all(|name| self.gauge(node, name) > 0)
+            };
+            let stranded_bystanders =
+                Vec::from_iter(bystanders.into_iter().filter(|&node| is_stranded(node, may_be_excused)));
+            if is_stranded(damaged, may_be_excused || damage == Damage::Index && !is_one_replica) {
                 self.heal();
                 self.await_whole();
                 return subjects;
@@ -142,7 +147,12 @@ impl World {
             });
             let is_complete = self.gauge(damaged, "missing_messages") == 0;
             for (shard, subject) in (1..).map(ShardId).zip(&subjects) {
-                if self.replica(damaged, shard).is_none_or(|replica| replica.repair() == Repair::None) {
+                let placed = self.cluster().shard(shard).into_iter().flat_map(|it| it.node_ids());
+                let confirm_nothing =
+                    placed.filter(|node| *node == absent || stranded_bystanders.contains(node));
+                if confirm_nothing.count() < 2
+                    && self.replica(damaged, shard).is_none_or(|replica| replica.repair() == Repair::None)
+                {
                     let hold = self.insist_on_hold(client, subject, DEFAULT);
                     let position = self.assert_sent_in_time(client, subject);
                     if !is_complete {
