@@ -85,7 +85,9 @@ fn write(sources: &[Source], archive: &Archive, options: BackupOptions, now: u64
         is_of_several_moments: gathered.is_of_several_moments(),
         ..Manifest::default()
     };
-    draft.finish(manifest)
+    // The marks come before the manifest, so that no crash leaves a backup without them.
+    let unmarked = sources.iter().filter_map(|it| it.mark_backed_up(&gathered.cluster).err()).collect();
+    Ok(Taken { unmarked, ..draft.finish(manifest)? })
 }
 
 /// A shard's most complete copy, and those that can stand in for its damaged messages.

@@ -38,6 +38,8 @@ pub struct Taken {
     pub written_bytes: u64,
     /// Why some of the folders, or some packs of cold history, were left out.
     pub left_out: Vec<Error>,
+    /// Why some of the folders could not be marked as backed up. Their nodes will not tell the cluster of this backup.
+    pub unmarked: Vec<Error>,
 }
 
 /// Its files are removed if it is dropped before its manifest was tried.
@@ -198,6 +200,7 @@ impl<'a> Draft<'a> {
             manifest,
             written_bytes: self.written_bytes(),
             left_out: std::mem::take(self.cold_packs.failures.get_mut()),
+            unmarked: Vec::new(),
         })
     }
 }

@@ -57,6 +57,11 @@ impl Source {
         self.folder.has_earlier_format().map_err(Error::folder(&self.path))
     }
 
+    /// See [`StoppedFolder::mark_backed_up`].
+    pub fn mark_backed_up(&self, cluster: &Cluster) -> Result<(), Error> {
+        self.folder.mark_backed_up(cluster).map_err(Error::io(&self.path))
+    }
+
     /// The folder's store in a new scratch folder, and its replicas.
     pub fn open(&self) -> Result<(Opened, StoppedNode, Scratch), Error> {
         let failed = Error::folder(&self.path);

@@ -568,6 +568,9 @@ pub struct Health {
     /// How much of its cores' time the host of its virtual machine has lately taken, if it is busy enough to tell.
     #[prost(uint32, optional, tag = "5102")]
     pub steal_percent: Option<u32>,
+    /// Its folder has been backed up while it was stopped.
+    #[prost(bool, tag = "5140")]
+    pub is_backed_up: bool,
 }
 
 /// A node whose input waits this long has as much as it can carry.

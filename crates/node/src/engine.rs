@@ -176,6 +176,7 @@ pub fn run(
     })?;
     config.vitals.set_ledger(broker.ledger().clone());
     broker.set_index_doubted(folder.is_marked_damaged()?);
+    broker.set_backed_up(folder.is_marked_backed_up(broker.cluster())?);
     broker.count_earlier_damage(life.damage_found());
     if let Some(proven) = life.proven_mark() {
         broker.succeed(proven);

@@ -243,6 +243,11 @@ impl Folder {
         Ok(())
     }
 
+    /// Whether [`StoppedFolder::mark_backed_up`](crate::StoppedFolder::mark_backed_up) has been called for this cluster.
+    pub fn is_marked_backed_up(&self, cluster: &Cluster) -> Result<bool, Error> {
+        Ok(self.path.join(backup_mark(cluster)).try_exists()?)
+    }
+
     fn create_mark(&self, name: &str) -> Result<(), Error> {
         self.reserve.retry(|| private_file().create(true).truncate(true).open(self.path.join(name)))?;
         Ok(sync_directory(&self.path)?)
@@ -459,6 +464,12 @@ impl Folder {
         }
         Ok(kept)
     }
+}
+
+/// The name of an empty file, which says that the folder has been backed up. It has the cluster's id, since the folder may be
+/// emptied and join another. The dot has earlier releases accept it in a folder that is otherwise blank.
+pub(crate) fn backup_mark(cluster: &Cluster) -> String {
+    format!(".backed-up-{:016x}", cluster.id)
 }
 
 /// Whether a place that has been set aside has an intact identity of this cluster, or of a node that never had one.

@@ -1,4 +1,4 @@
-//! Reads a stopped node's folder without changing it, so that it may be a read-only snapshot or the last copy there is.
+//! Reads a stopped node's folder without changing its data, so that it may be a read-only snapshot or the last copy there is.
 //!
 //! A store writes when it is opened, and again when the log is applied. So it is opened in a scratch folder, over links to the
 //! index's tables and an [`Overlay`] of the log. Only what the store adds takes room there.
@@ -10,10 +10,11 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use lsm_tree::file::TABLES_FOLDER;
+use runnel_proto::wire::Cluster;
 
-use crate::disk::{Directory, Disk, File};
+use crate::disk::{Directory, Disk, File, private_file, sync_directory};
 use crate::error::Error;
-use crate::folder::{IDENTITY, INDEX, Identity, LOCK, LOG, has_earlier_format, if_present};
+use crate::folder::{IDENTITY, INDEX, Identity, LOCK, LOG, backup_mark, has_earlier_format, if_present};
 use crate::index::Lsm;
 use crate::log::Secret;
 use crate::options::Options;
@@ -52,6 +53,14 @@ impl StoppedFolder {
     /// See [`Folder::has_earlier_format`](crate::Folder::has_earlier_format).
     pub fn has_earlier_format(&self) -> Result<bool, Error> {
         has_earlier_format(&self.path)
+    }
+
+    /// Durably leaves word for the folder's node that its cluster has a backup. It fails if the folder is read-only.
+    pub fn mark_backed_up(&self, cluster: &Cluster) -> io::Result<()> {
+        match private_file().create_new(true).open(self.path.join(backup_mark(cluster))) {
+            Err(error) if error.kind() != io::ErrorKind::AlreadyExists => Err(error),
+            _ => sync_directory(&self.path),
+        }
     }
 
     /// Recovers the store. All that it writes goes to `scratch`, an empty folder which must outlive it.

@@ -2,7 +2,7 @@
 
 The promise (docs/operate/erasure.md): if the cluster has backups, the command needs --archive or --ignore-backups, "so that no restore
 brings the channels back".
-The trigger: all backups are of folders, of which the cluster never hears. With CONTROL=1 the backup is an online one.
+The trigger: all backups are of stopped nodes' folders. With CONTROL=1 the backup is an online one.
 A refused erasure passes.
 """
 

@@ -25,6 +25,8 @@ pub struct News {
     pub applicants: BTreeMap<String, String>,
     /// No node has come or gone just now, so more may be done than what is urgent.
     pub is_calm: bool,
+    /// Some node's folder has been backed up while it was stopped.
+    pub has_backups: bool,
     pub disks: Disks,
     pub growth: Growth,
     pub loads: Loads,
@@ -75,8 +77,11 @@ pub fn review(before: &Cluster, news: &News) -> Option<Cluster> {
     }
     change_witnesses(&mut cluster, before.last_node, news);
     formats::follow_stamps(&mut cluster, news);
+    if news.has_backups {
+        cluster.backed_up_at = cluster.backed_up_at.max(1);
+    }
     cluster.stamp_placement(before);
-    let numbers = |it: &Cluster| (it.founders, it.required_format, it.active_format);
+    let numbers = |it: &Cluster| (it.founders, it.required_format, it.active_format, it.backed_up_at);
     ((&cluster.members, &cluster.shards, numbers(&cluster))
         != (&before.members, &before.shards, numbers(before)))
         .then_some(cluster)

@@ -281,6 +281,8 @@ impl Node {
             arrived,
             applicants,
             is_calm,
+            has_backups: self.view.health.is_backed_up
+                || self.view.peers.all.values().any(|peer| peer.health.is_backed_up),
         }
     }
 }

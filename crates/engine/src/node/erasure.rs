@@ -50,6 +50,12 @@ impl Node {
         self.erasure.has_set_aside = has_set_aside;
     }
 
+    /// Says whether the data folder has been backed up while the node was stopped. The control group then notes that the
+    /// cluster has backups.
+    pub fn set_backed_up(&mut self, is_backed_up: bool) {
+        self.view.health.is_backed_up = is_backed_up;
+    }
+
     /// How many bytes this process has moved to the bucket.
     pub fn cold_bytes(&self) -> u64 {
         self.workers.local().counters.cold_bytes
@@ -148,8 +154,15 @@ impl Node {
         let obstacle = behind.map_or(report.obstacle, |_| Obstacle::ReplicaBehind);
         let erased_before = if self.has_future_cutoff() { 0 } else { report.erased_before };
         let age = self.view.clock.earliest(self.now).saturating_sub(erased_before);
+        // `cluster erase` looks for backups once more when every node has finished, and must then find this one.
+        let reported = match self.view.cluster.erase_before {
+            request @ 1.. if self.view.health.is_backed_up && self.view.cluster.backed_up_at == 0 => {
+                erased_before.min(request - 1)
+            }
+            _ => erased_before,
+        };
         Some(ErasureStatus {
-            erased_before,
+            erased_before: reported,
             is_overdue: limit != NEVER && age > limit,
             has_set_aside: self.erasure.has_set_aside,
             stage: report.stage.into(),

@@ -436,7 +436,7 @@ impl Node {
         let read_wait = waits.max().unwrap_or_default();
         let erasure = self.erasure_status();
         let backup_age_seconds = match self.view.cluster.backed_up_at {
-            0 => 0,
+            0 | 1 => 0,
             time => 1 + self.view.clock.wall().saturating_sub(time) / 1_000,
         };
         let is_unresealed = |it: &&Shard| it.leader().is_some() && it.state.summary.may_have_single_keys();

@@ -22,13 +22,15 @@ const DEFAULT_STREAMS: u8 = 4;
 const DEFAULT_PATIENCE: &str = "1m";
 /// How often the progress is printed.
 const REMARK_GAP: Duration = Duration::from_secs(10);
+const ERASURE_NEEDS: &str = "`cluster erase` will not ask for this archive. Give it --archive and --prefix unasked, \
+     or a restore brings the erased channels back.";
 
 #[derive(Debug, clap::Args)]
 pub struct Args {
     /// The folder that holds this cluster's backups, which is created if it is missing, or s3://BUCKET/PREFIX
     #[arg(long, required = true, value_name = "ARCHIVE")]
     to: Option<PathBuf>,
-    /// The data folders of stopped nodes, or atomic snapshots of them, which are only read [default: the running cluster]
+    /// The data folders of stopped nodes, or atomic snapshots of them, which may be read-only [default: the running cluster]
     #[arg(value_name = "FOLDER")]
     folders: Vec<PathBuf>,
     #[command(flatten)]
@@ -54,11 +56,23 @@ pub fn run(args: Args, connection: &Connection) -> Result<ExitCode> {
     } else {
         runnel_archive::back_up(&args.folders, &location, options, now())?
     };
-    let Taken { name, manifest, written_bytes, left_out } = taken;
+    let Taken { name, manifest, written_bytes, left_out, unmarked } = taken;
     let mut json = to_json(&name, &manifest);
     json["written_bytes"] = written_bytes.into();
-    connection
-        .answer(format!("backup {name}\n{} Wrote {}.", contents(&manifest), ByteSize(written_bytes)), json)?;
+    let mut text = format!("backup {name}\n{} Wrote {}.", contents(&manifest), ByteSize(written_bytes));
+    let is_first_of_folders = !args.folders.is_empty() && manifest.cluster.backed_up_at == 0;
+    if is_first_of_folders && unmarked.is_empty() {
+        // A snapshot that can be written looks like the folder itself.
+        text += &format!(
+            "\nThe cluster learns of this backup when these folders serve again. If they are copies or snapshots, {ERASURE_NEEDS}"
+        );
+    }
+    connection.answer(text, json)?;
+    if let Some(error) = unmarked.first().filter(|_| is_first_of_folders) {
+        note!(
+            "warning: a folder can't be marked as backed up ({error}). Unless another tells the cluster, {ERASURE_NEEDS}"
+        );
+    }
     for error in left_out {
         let what = if matches!(error, Error::Folder { .. }) { "a folder" } else { "a pack of cold history" };
         note!("warning: {what} has been left out. {error}");

@@ -65,12 +65,34 @@ async fn killed_nodes_folders_are_left_unchanged_and_restore_on_one_two_three_or
     let taken = back_up(archive.path(), &cluster.folders()).await;
     assert_eq!(taken.stderr, "");
     assert!(taken.ok().contains("16 channels and 80 messages in 4 shards"));
-    assert!(before == fingerprint(cluster.root()), "the backup has changed its sources");
+    let (marks, after): (Vec<_>, Vec<_>) = fingerprint(cluster.root())
+        .into_iter()
+        .partition(|it| it.0.to_string_lossy().contains("/.backed-up-"));
+    assert!(before == after, "the backup has changed its sources");
+    assert_eq!(Vec::from_iter(marks.iter().map(|it| it.3.len())), [0; 3]);
     drop(cluster);
 
     for nodes in [1, 2, 3, 5] {
         restore_and_verify(&mut Cluster::start(nodes), archive.path(), &ledger).await;
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn one_folder_that_was_backed_up_has_every_later_erasure_ask_for_the_archive() {
+    let archive = tempdir().unwrap();
+    let (mut cluster, _) = killed_after_writing(Cluster::start(3)).await;
+    let taken = back_up(archive.path(), &cluster.folders()[2..]).await;
+    assert!(taken.stdout.contains("If they are copies or snapshots"), "{}", taken.stdout);
+    cluster.start_all();
+    cluster.run("cluster erase").await.failed(1, "--archive");
+    cluster.run("cluster erase --ignore-backups").await.ok();
+
+    // The cluster has its own note now.
+    cluster.kill_all();
+    let files = disk::files(cluster.root());
+    fs::remove_file(files.iter().find(|it| it.to_string_lossy().contains("/.backed-up-")).unwrap()).unwrap();
+    cluster.start_all();
+    cluster.run("cluster erase").await.failed(1, "--archive");
 }
 
 #[tokio::test(flavor = "multi_thread")]
