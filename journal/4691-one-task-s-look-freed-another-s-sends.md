@@ -13,7 +13,7 @@
 Python and Rust name the task, or else the thread. Go's callers wait for each send. A writer is a sender of its own, whose refusal blocks everybody.
 JavaScript has no names for tasks, and `AsyncLocalStorage` would slow the whole application. So a sender there is one stretch of code, which ends at an `await` of a send or with the microtasks that were due, and blocks everybody.
 
-**Costs.** In TypeScript, a program that streams across awaits must look at each refused send. Futures that one Rust task joins count as one sender, and so do two JavaScript tasks that send in the same stretch without awaiting.
+**Costs.** In TypeScript, a program that streams across awaits had to look at each refused send, until [5140](5140-a-task-that-had-looked-stayed-refused.md). Futures that one Rust task joins count as one sender, and so do two JavaScript tasks that send in the same stretch without awaiting.
 
 **Tests.** `machine/order.rs`, `test_order.py`, and "one task's look at its refusal" in TypeScript.
 

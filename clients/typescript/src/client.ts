@@ -227,6 +227,7 @@ export class Client implements AsyncDisposable {
         (position: Position) => position,
         options,
         SendPromise,
+        { topic, channel: name },
       );
     });
   }

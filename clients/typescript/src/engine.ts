@@ -21,6 +21,7 @@ import {
 import { Failures, SendPromise, WriterPromise, currentStretch, markHandled } from "./failures.js";
 import type { History } from "./history.js";
 import * as limits from "./limits.js";
+import { Send, type Target } from "./lineage.js";
 import { type Location, Message, Position, type Stats, channelFrom, pageGenerations } from "./values.js";
 import * as wire from "./wire/runnel.js";
 
@@ -67,6 +68,7 @@ interface Pending {
   readonly convert: (answer: never) => unknown;
   readonly signal: AbortSignal | undefined;
   readonly unwatch: (() => void) | undefined;
+  readonly send: Send | undefined;
 }
 
 /** What the core has said of a writer. */
@@ -129,13 +131,14 @@ export class Engine extends Driver implements Events {
 
   /**
    * Makes a call, which takes its place in the order now and ends within the timeout. Throws if its options are
-   * refused. `convert` runs before the event that follows the answer is handled.
+   * refused. `convert` runs before the event that follows the answer is handled. A send or an append has a `target`.
    */
   call<A, T>(
     write: Writing,
     convert: (answer: A) => T,
     { timeout = this.settings.timeout, signal }: CallOptions,
     Kind: PromiseKind = Promise,
+    target?: Target,
   ): Promise<T> {
     const seconds = limits.timeout(timeout) / 1000;
     if (signal?.aborted) throw abortedUnsent(signal);
@@ -146,8 +149,8 @@ export class Engine extends Driver implements Events {
       resolve = onOk;
       reject = onFailure;
     });
-    this.#calls.set(id, { promise, resolve, reject, convert, signal, unwatch });
-    if (Kind === SendPromise) this.#nameSender(id);
+    const send = target && this.#nameSender(id, target);
+    this.#calls.set(id, { promise, resolve, reject, convert, signal, unwatch, send });
     write(id, clock(), seconds);
     // A send that is still in the batch would keep a channel blocked after all its other promises had been collected.
     if (promise instanceof SendPromise && this.#failures.awaitsCollection) this.exchange();
@@ -163,15 +166,17 @@ export class Engine extends Driver implements Events {
   ): Promise<T> {
     const request = call.encode();
     const write: Writing = (id, madeAt, timeout) => this.commands.fetch(id, madeAt, timeout, request);
-    return this.call(write, convert, options, call.kind.$case === "append" ? SendPromise : Promise);
+    if (call.kind.$case !== "append") return this.call(write, convert, options);
+    const { topic, channel } = call.wire;
+    return this.call(write, convert, options, SendPromise, { topic, channel });
   }
 
   /** The promise of a send or an append that is refused on the spot, which blocks its channel. */
   refuseSend({ topic, channel }: limits.Subject, error: unknown): Promise<never> {
     const [id, promise] = [++this.lastCall, new SendPromise<never>((_, reject) => reject(error))];
-    this.#nameSender(id);
+    const send = this.#nameSender(id, { topic, channel });
     this.commands.refuse(id, topic, channel, encodeRefusal(error));
-    this.#failures.watch(id, promise, error);
+    this.#failures.watch(id, promise, error, send);
     this.flushSoon();
     markHandled(promise);
     return promise;
@@ -416,10 +421,11 @@ export class Engine extends Driver implements Events {
     tailing.wake();
   }
 
-  #nameSender(send: number): void {
+  #nameSender(send: number, target: Target): Send {
     const stretch = currentStretch();
     if (stretch !== this.#stretch) this.commands.nameTask(send, /* isStretch */ true);
     this.#stretch = stretch;
+    return new Send(send, target);
   }
 
   #cancel(call: number): void {
@@ -428,14 +434,15 @@ export class Engine extends Driver implements Events {
   }
 
   #succeed(call: number, answer: unknown): void {
-    const { resolve, convert, unwatch } = this.#calls.get(call)!;
+    const { resolve, convert, unwatch, send } = this.#calls.get(call)!;
+    send?.finish();
     resolve(convert(answer as never) as never);
     this.#calls.delete(call);
     unwatch?.();
   }
 
   #fail(call: number, error: RunnelError): void {
-    const { promise, reject, signal, unwatch } = this.#calls.get(call)!;
+    const { promise, reject, signal, unwatch, send } = this.#calls.get(call)!;
     this.#calls.delete(call);
     unwatch?.();
     if (signal?.aborted && EXPIRIES.has(error.code)) {
@@ -445,7 +452,7 @@ export class Engine extends Driver implements Events {
           ? abortedUnsent(signal)
           : new Unknown("DEADLINE", message, { cause: signal.reason });
     } else this.ownErrors.add(error);
-    if (promise instanceof SendPromise) this.#failures.watch(call, promise, error);
+    if (promise instanceof SendPromise) this.#failures.watch(call, promise, error, send);
     markHandled(promise);
     reject(error);
   }

@@ -8,6 +8,7 @@
 import type { Driver } from "./driver.js";
 import { Refused, ignore } from "./errors.js";
 import { collectGarbageIfAffordable } from "./garbage.js";
+import { FailedSends, type Send } from "./lineage.js";
 
 const SWEEP_MS = 250;
 
@@ -16,8 +17,8 @@ let isInStretch = false;
 const endStretch = () => void (isInStretch = false);
 
 /**
- * Names the stretch of code that is making a send. JavaScript has no names for tasks, so only the sends of one stretch are taken
- * for one task's. A stretch ends when a send is awaited, and with the microtasks that were due when it began.
+ * Names the stretch of code that is making a send. The core takes the sends of one stretch for one task's, and `Failures` tells
+ * it of that task's later ones. A stretch ends when a send is awaited, and with the microtasks that were due when it began.
  */
 export function currentStretch(): number {
   if (!isInStretch) {
@@ -65,7 +66,8 @@ export function markHandled(promise: Promise<unknown>): void {
 
 export class Failures {
   /** By the call's id. */
-  readonly #unseen = new Map<number, WeakRef<object>>();
+  readonly #unseen = new Map<number, { promise: WeakRef<object>; send: Send | undefined }>();
+  readonly #failedSends = new FailedSends();
   readonly #collected = new FinalizationRegistry((call: number) => this.#drop(call));
   #timer: NodeJS.Timeout | undefined;
   /** Whether the core has logged a warning, as it does for a failure that has gone unseen for a second. */
@@ -90,15 +92,20 @@ export class Failures {
     return !this.areAllSeen && !this.#isLooking;
   }
 
-  watch(call: number, promise: SendPromise<unknown>, error: unknown): void {
+  /** A writer's wait has no `send`. */
+  watch(call: number, promise: SendPromise<unknown>, error: unknown, send: Send | undefined): void {
     this.#hasBlocked ||= error instanceof Refused && error.code === "EARLIER_SEND_REFUSED";
     if (this.areAllSeen) this.hasWarned = false;
-    this.#unseen.set(call, new WeakRef(promise));
+    this.#unseen.set(call, { promise: new WeakRef(promise), send });
+    if (send) this.#failedSends.add(send);
     this.#collected.register(promise, call);
     promise.onSeen = () => {
-      if (!this.#unseen.delete(call)) return;
+      if (!this.#unseen.has(call)) return;
+      // A task that sees a refusal knows that its later sends were refused too. That is not true of an unknown ending.
+      const followers = send && error instanceof Refused ? this.#failedSends.followersOf(send) : [];
+      for (const told of [call, ...followers.map((follower) => follower.call)])
+        if (this.#forget(told)) this.engine.commands.seen(told);
       this.#isLooking = !this.areAllSeen;
-      this.engine.commands.seen(call);
       this.engine.flushSoon();
     };
     if (!this.#isClosed) this.#sweepLater();
@@ -128,11 +135,17 @@ export class Failures {
 
   /** Finalizers alone would free no busy channel, because a new send is refused before they have run. */
   #dropUnreachable(): void {
-    for (const [call, promise] of this.#unseen) if (this.#isClosed || !promise.deref()) this.#drop(call);
+    for (const [call, { promise }] of this.#unseen) if (this.#isClosed || !promise.deref()) this.#drop(call);
+  }
+
+  #forget(call: number): boolean {
+    const send = this.#unseen.get(call)?.send;
+    if (send) this.#failedSends.finish(send);
+    return this.#unseen.delete(call);
   }
 
   #drop(call: number): void {
-    if (!this.#unseen.delete(call)) return;
+    if (!this.#forget(call)) return;
     this.engine.commands.dropped(call);
     this.engine.flushSoon();
   }

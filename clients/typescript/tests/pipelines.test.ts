@@ -51,8 +51,7 @@ test("a refusal ends the later sends of its channel and no others", async () => 
   s.one.send(refused(a, "LIMIT_REACHED"), sent(x, 1));
   await other;
   // The application has not looked at the refusal yet.
-  await rejects(s.client.send("chat", "d"), BEHIND);
-  await rejects(s.client.send("chat", "d"), BEHIND);
+  later.push(s.client.send("chat", "d"));
   await rejects(first, { code: "LIMIT_REACHED" });
   const again = s.client.send("chat", "a");
   s.one.send(sent(await s.one.call("send"), 1));
@@ -69,6 +68,43 @@ test("one task's look at its refusal leaves the channel blocked for another's se
   await rejects(title, { code: "LIMIT_REACHED" });
   await rejects(s.client.send("chat", "next token", { timeout: 1_000 }), BEHIND);
   await rejects(token, BEHIND);
+});
+
+test("a task that has streamed across awaits sends again after its first refusal", async () => {
+  using s = await stage();
+  const sends: Promise<unknown>[] = [];
+  for (const body of ["a", "b", "c"]) {
+    sends.push(s.client.send("chat", body));
+    await setImmediate();
+  }
+  const elsewhere = s.client.send("other", TOO_LARGE);
+  await s.one.open();
+  const [a] = [await s.one.call("send"), await s.one.call("send"), await s.one.call("send")];
+  s.one.send(refused(a, "LIMIT_REACHED"));
+  const awaitAll = async () => {
+    for (const send of sends) await send;
+  };
+  await rejects(awaitAll(), { code: "LIMIT_REACHED" });
+  await rejects(s.client.send("other", "x"), BEHIND);
+  const again = s.client.send("chat", "a");
+  equal(s.client.stats().queuedCalls, 1);
+  s.one.send(sent(await s.one.call("send"), 1));
+  await again;
+  await Promise.allSettled([...sends, elsewhere]);
+});
+
+test("a look tells neither the task that has started the looker nor one that it has started", async () => {
+  using s = await stage();
+  const first = s.client.send("parent", TOO_LARGE);
+  await setImmediate();
+  await (async () => await rejects(s.client.send("parent", "child's"), BEHIND))();
+  await rejects(s.client.send("parent", "next", { timeout: 1_000 }), BEHIND);
+
+  const own = s.client.send("child", TOO_LARGE);
+  const { token } = await setImmediate().then(() => ({ token: s.client.send("child", "token") }));
+  await rejects(own, { code: "MESSAGE_TOO_LARGE" });
+  await rejects(s.client.send("child", "next token", { timeout: 1_000 }), BEHIND);
+  await Promise.allSettled([first, token]);
 });
 
 test("a tail and a replay take their places when they are called", async () => {
