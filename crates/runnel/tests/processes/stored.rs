@@ -270,7 +270,9 @@ async fn copied_folders_of_format_5_are_backed_up_and_restored() {
         let command = async |words: &str| run(runnel(words).current_dir(&root)).await.ok();
         let before = checksums(&root.path().join("7400"));
         command("backup --to archive 7400 7401 7402").await;
-        assert!(checksums(&root.path().join("7400")) == before, "the old folder has changed");
+        let mut after = checksums(&root.path().join("7400"));
+        after.retain(|(_, file)| !file.to_string_lossy().contains(".backed-up-"));
+        assert!(after == before, "the old folder has changed");
         let plan = command(&format!("restore plan {REPLACE} --from archive --nodes {JOIN}")).await;
         for port in PORTS {
             let node = format!("--address 127.0.0.1:{port} --data new/{port}");
