@@ -5,9 +5,11 @@ Each case failed in 3 of 3 runs, and passes with `CONTROL=1`.
 
 | Case | Cause | In `12d643ee` |
 |---|---|---|
-| `a-server-that-blocks-often-refuses-every-message` | Freezes under 4 s apart count as one, so every call is dated to the first. After a restart or a split no leader knows the deletions since then, and each repeat is refused again. | No |
+| `a-server-that-blocks-often-refuses-every-message` | Freezes under 4 s apart count as one, so every call is dated to the first. After a restart or a split no leader knows the deletions since then, and each repeat is refused again. Over HTTP, 1,100 deletions by other users did the same. | No |
+| `a-failover-between-unequal-clocks-refuses-sends-after-a-deletion` | The send subtracts its whole wait from a new leader's time, which has not advanced as far. Only a second inspect has slack for that. A step of 30 ms is enough. | No |
 | `a-blocking-script-s-own-deletion-refuses-its-send` | The next freeze keeps the last one's beginning, but forgets its `deleted`. | No |
 | `a-woken-server-s-own-deletion-lets-its-late-message-in` | A deletion that has waited through the freeze too excuses a message that is still in `authorize`. | Yes |
+| `a-suspended-machine-s-server-revives-a-deleted-conversation` | Only the monotonic clock tells a freeze. | Yes |
 | `a-watch-beside-a-failing-bucket-refuses-sends-and-stops` | Writes wait for a watch's snapshot, which waits for the bucket. With the default timeout they took 9 s in place of 2, and a deletion 8 s. | No |
 | `a-watch-with-a-wrong-signal-ends-the-process` | `void events.next()` leaves an error before the first `yield` unhandled. | No |
 | `a-woken-server-s-stop-ends-a-new-conversation-s-turn` | A deletion forgets the stops' keys, and only messages say how old they are. | Yes |
@@ -15,8 +17,10 @@ Each case failed in 3 of 3 runs, and passes with `CONTROL=1`.
 
 ## What held
 
-- 40 users deleted and at once sent six messages with ids, from one client and from two. In 42,000 rounds beside kills, pauses, restarts of all nodes and 14 splits, none was refused, lost or out of order.
+- With equal clocks, 40 users deleted and at once sent six messages with ids, from one client and from two. In 42,000 rounds beside kills, pauses, restarts of all nodes and 14 splits, none was refused, lost or out of order.
 - Woken servers in Python, TypeScript and Rust refused each late message with 503, and took its repeat. That held after a kill, a restart of all nodes, splits, 9,000 other deletions and a new beginning, and beside a feed. An idle server saw no freeze.
+- Of 9,000 sends that raced a deletion, no refused one was stored, and each repeat got in.
+- An upgrade and its undoing, node by node, refused nothing in 22,927 rounds. `38686322` exported the same turns and usage.
 - Failovers to `38686322` ended no client in 66,863 rounds.
 - 180 conversations with four short suspensions each had exact usage, whether they then ended, were stopped or were interrupted.
 - A2A callers were answered at the timeout while nodes were dead or paused, and waited for a slow agent.
@@ -25,7 +29,8 @@ Each case failed in 3 of 3 runs, and passes with `CONTROL=1`.
 ## The tests of those fixes
 
 The new tests of turns, A2A and gevent passed 20 times on two cores, five at once, on a machine with a load of 80 to 270. Those of turns also passed while their processes were paused at random for up to 2.5 s.
+Under repeated pauses of 4.3 s, the tests of a woken server that wait fail at a send that should get in, by the first and third faults above.
 
 ## Not tried
 
-A suspended machine whose monotonic clock stands still, leaps of the nodes' clocks, and copied skips beyond their tests.
+Copied skips beyond their tests, and libraries of `38686322` as servers.
