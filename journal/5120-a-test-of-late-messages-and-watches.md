@@ -22,9 +22,13 @@ Each case failed in 3 of 3 runs, and passes with `CONTROL=1`.
 - Of 9,000 sends that raced a deletion, no refused one was stored, and each repeat got in.
 - An upgrade and its undoing, node by node, refused nothing in 22,927 rounds. `38686322` exported the same turns and usage.
 - Failovers to `38686322` ended no client in 66,863 rounds.
-- 180 conversations with four short suspensions each had exact usage, whether they then ended, were stopped or were interrupted.
+- 180 conversations with four short suspensions each had exact usage, whether they then ended, were stopped or were interrupted. So had 120 beside kills of nodes.
 - A2A callers were answered at the timeout while nodes were dead or paused, and waited for a slow agent.
 - The blocking client started under gevent in greenlets, in its pool of threads and after a fork.
+
+## A cost
+
+If a server dies while its handler cleans up after a suspension, the next attempt begins 3 s after the resume, however late that is. In `12d643ee` it began at once. This was run once, and has no case.
 
 ## The tests of those fixes
 
