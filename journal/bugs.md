@@ -1018,3 +1018,4 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [5033](5033-a-slow-disk-never-said-slow-down.md) A node with a slow disk never said `slow_down`.
 - [5104](5104-a-bystander-was-stranded.md) The judge of repairs knew only the damaged node's excuse.
 - [5140](5140-a-task-that-had-looked-stayed-refused.md) A TypeScript task that had seen its refusal stayed refused.
+- [5120](5120-a-test-of-late-messages-and-watches.md) A test of late messages and of where a watch begins.
