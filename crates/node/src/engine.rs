@@ -176,6 +176,7 @@ pub fn run(
     })?;
     config.vitals.set_ledger(broker.ledger().clone());
     broker.set_index_doubted(folder.is_marked_damaged()?);
+    broker.set_backed_up(folder.is_marked_backed_up(broker.cluster())?);
     broker.count_earlier_damage(life.damage_found());
     if let Some(proven) = life.proven_mark() {
         broker.succeed(proven);
@@ -448,6 +449,7 @@ impl Engine<'_, '_> {
     fn keep_house(&mut self, Shared { broker, network, disk, .. }: &mut Shared) -> Result<(), Error> {
         network.sweep(broker);
         network.report_packet_counts(broker);
+        self.config.tune_allocator.inspect(|tune| tune(broker.are_checkpoints_frequent()));
         broker.set_longest_read(disk.longest_read());
         let (messages, took) = self.store.read_totals();
         broker.set_read_totals(messages, took);

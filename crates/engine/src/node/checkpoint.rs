@@ -21,6 +21,8 @@ use crate::worker::{CheckpointPlan, Collected, Worker};
 
 /// A node whose checkpoints come closer together than this needs its disk for the log, and sorts no history.
 const SORTING_INTERVAL: Duration = Duration::from_secs(1);
+/// Checkpoints are frequent no longer once none has begun for this long.
+const PEAK_LINGERS: Duration = Duration::from_secs(4);
 /// A checkpoint is deferred only until the node has so many times the usual work.
 const MAX_DEFERRED_WORK: u64 = 2;
 /// However busy the node is, one is due after so many times `checkpoint_bytes`. Sends are refused at eight times.
@@ -106,6 +108,12 @@ impl Node {
             || self.checkpoints.was_wanted && !self.checkpoints.is_idle()
             || self.workers.quotas().room.is_running_out()
             || self.view.memory.is_unsaved_short
+    }
+
+    /// Whether the node has so much work that the memory of one checkpoint is needed for the next within a second.
+    pub fn are_checkpoints_frequent(&self) -> bool {
+        let Checkpoints { last, work_per_spacing, .. } = self.checkpoints;
+        work_per_spacing > self.view.config.checkpoint_bytes && self.now < last.at + PEAK_LINGERS
     }
 
     pub(super) fn continue_checkpoint(&mut self, driver: &mut impl Driver<Node>) -> Result<(), Distrusted> {
