@@ -46,7 +46,8 @@ It also takes 80 clients and 10,000 sends a second. [088](088-fewer-packets.md) 
 The three small changes gain little apart and 5 ms together. I take the reason to be that spaced writes come in bursts: a shard on the clients' worker waits behind them, and so does the pace, which grows when a burst makes a worker wait for a core.
 All three apply only while writes are spaced, since they were not timed elsewhere. The switches are in `468c65b5`.
 
-The generator obeys the same code as the libraries. But their writers already gathered for 5 ms, so an application that streams through writers starts from a better place than this load, and gains less.
+The generator obeys the same code as the libraries. But their writers already gather for 5 ms, and are promised no more, so slots apply only to plain sends and appends. My first version spaced writers too, which an independent test found.
+An application that streams through writers starts from a better place than this load, and gets only the node's half.
 
 ## The price
 

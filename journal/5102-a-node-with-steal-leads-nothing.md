@@ -24,3 +24,6 @@ The first 12 s of each turn are left out, and verdicts did not grow longer with 
 
 **What it leaves.** A slower processor shows no steal, and such nodes now own most of the tail. Nodes that are nearly idle, or of `38686322`, report none, and nobody hands over to be rid of steal that its peers may share.
 Three nodes are left out, as from all relief.
+
+**Two faults** were found by an independent test, and mended after all runs on forty machines. Steal that began on all nodes at once moved leaders, since each measures another second: it must now stand out for 1.5 s.
+And a node that had handed over became too idle to measure, and took its shards back: one with much steal now goes on measuring. The cases are `steal-that-all-share-moves-leaders` and `a-node-takes-shards-back-while-its-cores-are-stolen`.

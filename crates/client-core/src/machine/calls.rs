@@ -196,7 +196,9 @@ impl Machine {
             _ if can_linger => Departure::Enlisted(Haste::By(now + LINGER)),
             _ => Departure::Enlisted(Haste::Now),
         };
-        let can_be_spaced = matches!(call.wire.kind, Some(Kind::Send(_) | Kind::Append(_)))
+        // A writer's messages are gathered already, and its application has been told for how long.
+        let can_be_spaced = call.writer.is_none()
+            && matches!(call.wire.kind, Some(Kind::Send(_) | Kind::Append(_)))
             && call.caller.is_some_and(|caller| caller.deadline > now + DISTANT_DEADLINE);
         call.wire.shard = shard.0;
         call.wire.salt = self.salt.stir(now) as u32;

@@ -40,16 +40,16 @@ fn a_send_after_a_lull_leaves_at_once_and_the_others_when_a_slot_begins() {
 }
 
 #[test]
-fn writers_keep_to_the_slots_too() {
+fn a_writer_s_messages_wait_no_longer_than_without_slots() {
     let mut stage = spaced(12);
     let writer = stage.machine.open_writer("chat".into());
     let write = |stage: &mut Stage| {
         stage.machine.write(stage.now, stage.deadline(), writer, "a".into(), Vec::new());
         stage.settle();
     };
-    let counts = departures(&mut stage, 25, write);
+    let counts = departures(&mut stage, 16, write);
     let moments = Vec::from_iter(counts.iter().enumerate().filter(|it| *it.1 > 0).map(|it| it.0));
-    assert_eq!((moments, counts.iter().sum::<usize>()), (vec![0, 12, 24], 24));
+    assert_eq!((moments, counts.iter().sum::<usize>()), (vec![0, 5, 10, 15], 15));
 }
 
 #[test]

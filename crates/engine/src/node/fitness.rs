@@ -36,6 +36,8 @@ const NOTABLE_LOSS: u32 = 5_000;
 const OUTLIER_FACTOR: u32 = 4;
 /// For how long a node stays reluctant after a gray failure: the first time, and after many relapses.
 const RELUCTANT_FOR: RangeInclusive<Duration> = Duration::from_secs(10)..=Duration::from_secs(320);
+/// Nodes measure their steal in different seconds, so one may see a change that all share a second before the others.
+const LASTING_STEAL: Duration = Duration::from_millis(1_500);
 /// Over about so many ticks the wait of writes is averaged for the peers.
 const AVERAGED_TICKS: u32 = 16;
 
@@ -49,6 +51,7 @@ pub struct Fitness {
     pub input: InputWait,
     starvation: Symptom,
     overburden: Symptom,
+    more_steal_since: Option<Instant>,
 }
 
 impl Default for Fitness {
@@ -62,6 +65,7 @@ impl Default for Fitness {
             input: InputWait::default(),
             starvation: Symptom::new(RELUCTANT_FOR),
             overburden: Symptom::new(RELUCTANT_FOR),
+            more_steal_since: None,
         }
     }
 }
@@ -216,9 +220,11 @@ impl Node {
         if fitness.input.is_slow(&healths, has_handed_over, now) {
             fitness.starvation.confirm(now);
         }
+        fitness.more_steal_since = has_more_steal.then(|| fitness.more_steal_since.unwrap_or(now));
+        let has_lasting_steal = fitness.more_steal_since.is_some_and(|since| now >= since + LASTING_STEAL);
         // Where every node has every shard, what one gives up weighs too much on the others.
         if self.view.cluster.members.len() > REPLICAS
-            && (fitness.input.is_overburdened(&healths, now) || has_more_steal)
+            && (fitness.input.is_overburdened(&healths, now) || has_lasting_steal)
         {
             fitness.overburden.confirm(now);
         }

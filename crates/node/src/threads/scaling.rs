@@ -131,11 +131,13 @@ impl<'scope, 'env> Scaling<'scope, 'env> {
         self.end_threads(workers, paused);
     }
 
-    /// A node with little to do has no queues that steal could lengthen, and spares itself the reading.
+    /// A node with little to do has no queues that steal could lengthen, and spares itself the reading. But one with much
+    /// steal may have little to do only because it has handed over.
     fn report_steal(&mut self, paused: &mut Paused, busy: f64, now: Instant) {
         if now >= self.steal_due_at {
             self.steal_due_at = now + STEAL_INTERVAL;
-            let times = (busy >= BUSY_FOR_STEAL).then(|| CoreTimes::read(self.cores.avoided)).flatten();
+            let is_wanted = busy >= BUSY_FOR_STEAL || paused.shared.broker.view().health.has_high_steal();
+            let times = is_wanted.then(|| CoreTimes::read(self.cores.avoided)).flatten();
             let earlier = std::mem::replace(&mut self.times_for_steal, times);
             let steal = times.zip(earlier).and_then(|(times, earlier)| times.stolen_since(earlier));
             paused.shared.broker.set_steal(steal);

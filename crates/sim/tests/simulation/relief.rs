@@ -91,19 +91,21 @@ fn an_overburdened_node_gives_up_shards_until_its_input_no_longer_waits_and_gets
 #[test]
 fn a_node_leads_nothing_while_its_host_takes_much_more_of_its_cores_than_its_peers_lose() {
     Scene::play(0, |scene| {
-        let steal_everywhere = |scene: &mut Scene, share| {
-            scene.world.node_ids().into_iter().for_each(|node| scene.world.report_steal(node, share));
-        };
-        for share in [0.2, 0.35, 0.5, 0.3, 0.2, 0.1] {
-            steal_everywhere(scene, share);
-            scene.load_for(millis(500));
+        // The nodes report each change one after another, within a second.
+        for share in [0.05, 0.6, 0.05] {
+            for node in scene.world.node_ids() {
+                scene.world.report_steal(node, share);
+                scene.load_for(millis(110));
+            }
+            scene.load_for(seconds(1));
         }
+        assert!(scene.world.node_ids().into_iter().all(|node| scene.world.gauge(node, "short_of_cpu") == 0));
         scene.world.report_steal(A, 0.24);
-        scene.load_for(seconds(1));
+        scene.load_for(seconds(2));
         assert_eq!((scene.led_by(A), scene.world.gauge(A, "short_of_cpu")), (4, 0));
 
         scene.world.report_steal(A, 0.4);
-        scene.load_until("all shards have left", seconds(4), |scene| scene.led_by(A) == 0);
+        scene.load_until("all shards have left", seconds(6), |scene| scene.led_by(A) == 0);
         scene.world.run_for(seconds(30));
         assert_eq!(scene.led_by(A), 0);
         scene.world.report_steal(A, 0.1);
