@@ -1,5 +1,7 @@
 # 4930. A woken server revived a deleted conversation
 
+**This fix has been [undone](5150-the-refusal-of-late-messages-is-undone.md),** and the bug is open.
+
 **Found by** an independent test, as `a-woken-server-revives-a-deleted-conversation`. A page repeated its message at another server, was answered, and its user deleted the conversation. The frozen server then stored its copy, and the tools ran again.
 
 **Cause.** Only the conversation has the ids that tell a repeat, and "there is no such conversation" holds again after its deletion. The copy can be held up in two places: behind the call, as in a socket to a node, or before it, as a request that the server has yet to read.

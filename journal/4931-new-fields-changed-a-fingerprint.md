@@ -8,3 +8,5 @@ With `not_deleted_since` hashed, 29 of the case's 100 users ended with `CLIENT_C
 **Fix.** Those fields, and `not_deleted_since`, are left out. Only a leader looks at them, before it logs the call. No released build has hashed them.
 
 **Tests.** `the_fields_that_an_earlier_leader_drops_leave_the_fingerprint_as_it_is`, and the case `a-failover-to-an-earlier-leader-ends-a-client`.
+
+`not_deleted_since` has since been [removed](5150-the-refusal-of-late-messages-is-undone.md). The case's sends no longer have a new field, so only the unit test shows this bug.

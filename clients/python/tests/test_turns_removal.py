@@ -9,19 +9,18 @@ import functools
 import json
 import os
 import subprocess
-import time
 from collections.abc import AsyncIterator, Sequence
 from pathlib import Path
 from typing import Any
 
 import pytest
-from cluster import PATIENCE, PROGRAM, Cluster, until
+from cluster import PATIENCE, until
 from test_turns_feed import CLOSING, DELETE, EVENT, Store, answer, is_consumed, reaches, store  # noqa: F401
 from test_turns_feed_model import Node, command, node  # noqa: F401
 from turns_kit import Device, Gate, Spawn, background, statuses
 
 import runnel
-from runnel.turns import Turns, WhenBusy
+from runnel.turns import Turns
 
 BOTH = "--topic turns --topic turns.output"
 ALL = f"{BOTH} --topic turns.feed"
@@ -375,51 +374,16 @@ async def test_a_watcher_looks_for_a_closed_conversation_s_deletion_before_its_n
     await until(is_prompt)
 
 
-# A send that has made no inspect before it is held up may date its message up to a second late.
-WELL_AFTER_THE_CALL = 4.5
-
-
-@pytest.mark.parametrize("when_busy", ["queue", "interrupt", "reject"])
-@pytest.mark.parametrize("earlier", [0, 1], ids=["first", "later"])
-@pytest.mark.parametrize("anew", [[], ["new"]], ids=["gone", "begun again"])
-async def test_a_woken_server_s_message_revives_no_deleted_conversation(
-    when_busy: WhenBusy, earlier: int, anew: list[str], turns: Turns, gate: Gate
-) -> None:
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a deletion forgets its messages' ids")
+async def test_a_woken_server_s_message_revives_no_deleted_conversation(turns: Turns, gate: Gate) -> None:
     async def repeat_elsewhere_and_delete() -> None:
-        await asyncio.sleep(WELL_AFTER_THE_CALL if earlier else 0)
         await turns.send("c", "secret", id="a")
         await turns.delete("c")
-        for content in anew:
-            await turns.send("c", content)
-            await turns.stop("c")
 
-    for _ in range(earlier):
-        await gate.turns.send("c", "?")
-        await gate.turns.stop("c")
     gate.before(rb"secret", repeat_elsewhere_and_delete)
-    with pytest.raises(runnel.Refused):
-        await gate.turns.send("c", "secret", id="a", when_busy=when_busy)
-    assert [turn["content"] for turn in await turns.read("c")] == anew
-    await gate.turns.send("c", "wanted", id="a")
-
-
-async def test_a_request_that_has_waited_through_a_freeze_revives_no_deleted_conversation(
-    turns: Turns, cluster: Cluster, topic: str
-) -> None:
-    for name in ("elsewhere", "here"):
-        await turns.send(name, "secret", id="a")
-    # The event loop stands still, and with it the client.
-    time.sleep(WELL_AFTER_THE_CALL)
-    deletion = [PROGRAM, "channel", "delete", "elsewhere", "--force", "--topic", topic]
-    subprocess.run([*deletion, "--servers", ",".join(cluster.servers)], check=True)
-    late = asyncio.ensure_future(turns.send("elsewhere", "secret", id="a"))
-    await turns.send("other", "?", id="a")
-    await turns.delete("here")
-    await turns.send("here", "wanted", id="a")
-    with pytest.raises(runnel.Refused, match="was deleted"):
-        await late
-    assert await turns.read("elsewhere") == []
-    await turns.send("elsewhere", "wanted", id="a")
+    with contextlib.suppress(runnel.Refused):
+        await gate.turns.send("c", "secret", id="a")
+    assert await turns.read("c") == []
 
 
 async def test_a_deleted_conversation_s_name_and_ids_are_free_at_once(turns: Turns, gate: Gate) -> None:
@@ -427,24 +391,3 @@ async def test_a_deleted_conversation_s_name_and_ids_are_free_at_once(turns: Tur
         await gate.turns.send("c", number, id="a")
         assert [turn["content"] for turn in await turns.read("c")] == [number]
         await gate.turns.delete("c")
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only an inspect tells the cluster's time")
-async def test_a_late_message_of_a_token_that_may_only_send_revives_no_conversation(
-    node: Node,  # noqa: F811
-    clean_loop: None,
-) -> None:
-    async def repeat_elsewhere_and_delete() -> None:
-        await turns.send("c", "secret", id="a")
-        await turns.delete("c")
-
-    async with (
-        opened("ops --admin --topic *") as (_, turns),
-        opened(f"hook --send {BOTH}") as (sender, _),
-        background() as spawn,
-    ):
-        gate = Gate(sender, "turns", spawn)
-        gate.before(rb"secret", repeat_elsewhere_and_delete)
-        with contextlib.suppress(runnel.Refused):
-            await gate.turns.send("c", "secret", id="a")
-        assert await turns.read("c") == []

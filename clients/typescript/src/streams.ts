@@ -144,7 +144,6 @@ export function append(
     expectedLife: 0n,
     removes: new Uint8Array(),
     notAfter: 0n,
-    notDeletedSince: 0n,
     effects: undefined,
     form: formOf(options),
     order: short("an order", order, 0),

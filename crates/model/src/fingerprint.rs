@@ -30,11 +30,9 @@ impl Fingerprint {
         let hash = match &call.kind {
             Some(call::Kind::Send(send)) => hash_send(fields, &send.headers, &send.body),
             // A leader of format 9 drops these fields unread, and must recognise the retry of what a later one has logged.
-            Some(call::Kind::Append(append))
-                if append.not_after | append.not_deleted_since != 0 || !append.removes.is_empty() =>
-            {
-                let (not_after, not_deleted_since, removes) = Default::default();
-                let known = Append { not_after, not_deleted_since, removes, ..(**append).clone() };
+            Some(call::Kind::Append(append)) if append.not_after != 0 || !append.removes.is_empty() => {
+                let (not_after, removes) = Default::default();
+                let known = Append { not_after, removes, ..(**append).clone() };
                 encode_and_hash(fields, &call::Kind::Append(Box::new(known)))
             }
             Some(kind) => encode_and_hash(fields, kind),
@@ -100,7 +98,6 @@ mod tests {
         };
         let known = Append { expected_life: 7, ..Append::default() };
         assert_eq!(of(Append { not_after: 1, ..known.clone() }), of(known.clone()));
-        assert_eq!(of(Append { not_deleted_since: 1, ..known.clone() }), of(known.clone()));
         assert_eq!(of(Append { removes: "c".into(), ..known.clone() }), of(known));
     }
 

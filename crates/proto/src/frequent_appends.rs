@@ -43,7 +43,6 @@ impl<'a> PlainAppend<'a> {
             expected_life: 0,
             removes,
             not_after: 0,
-            not_deleted_since: 0,
         } = &**append
         else {
             return None;

@@ -14,7 +14,6 @@ use runnel_client_core::{
 };
 use runnel_proto::wire;
 
-use crate::conversation::lateness::Freeze;
 use crate::io::{Answerer, Deliveries, Event, Io, Loan, Membership, Request};
 use crate::request::{self, Control};
 use crate::topic::Registry;
@@ -116,8 +115,7 @@ impl Engine {
     pub fn run(&mut self, machine: &mut Machine, now: Instant) -> bool {
         {
             let mut queues = self.io.queues();
-            let before = std::mem::replace(&mut queues.now, now);
-            Freeze::note_run(&mut queues.freeze, before, now);
+            queues.now = now;
             while let Some(timer) = queues.timers.first_entry().filter(|timer| timer.key().0 <= now) {
                 timer.remove().wake();
             }

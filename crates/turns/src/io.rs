@@ -18,7 +18,6 @@ use runnel_proto::wire::{
 };
 use runnel_proto::{Code, Error, Position, ShardId};
 
-use crate::conversation::lateness::Freeze;
 use crate::conversation::memory::Key;
 use crate::json::Object;
 use crate::patience::Patience;
@@ -74,7 +73,6 @@ pub struct Queues {
     pub cluster_time: Option<(Instant, u64)>,
     /// How far that was ahead of the time of day.
     pub lead: u64,
-    pub freeze: Option<Freeze>,
     pub requests: Vec<Request>,
     pub events: VecDeque<Event>,
     pub timers: BTreeMap<(Instant, u64), Waker>,
@@ -166,7 +164,6 @@ impl Io {
             time_of_day: (now, 0),
             cluster_time: None,
             lead: 0,
-            freeze: None,
             requests,
             events,
             timers,

@@ -118,7 +118,7 @@ pub fn begin(
     };
     let work = match op {
         Op::Open(open) => task(topic.open(open)),
-        Op::Send(message) => task(writes::send(topic, message, made_at)),
+        Op::Send(message) => task(writes::send(topic, message)),
         Op::Stop(stop) => task(writes::stop(topic, stop)),
         Op::Reply(reply) => task(writes::reply(topic, reply)),
         Op::Cancel(cancel) => task(writes::cancel(topic, cancel)),

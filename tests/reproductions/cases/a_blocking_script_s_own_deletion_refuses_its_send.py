@@ -1,6 +1,6 @@
 """A script blocks its event loop between its calls, as `input()` does. It deletes a conversation, and later sends to it with an id.
 
-The promise (docs/build/turns-history.md): only a message that was on its way at the deletion is refused. This one is made seconds after
+The promise: a message to a deleted conversation begins a new one. This one is made seconds after
 the same client's deletion has been answered. With CONTROL=1 the script waits without blocking.
 """
 

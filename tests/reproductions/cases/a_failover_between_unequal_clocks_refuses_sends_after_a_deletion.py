@@ -1,6 +1,6 @@
 """Users delete their conversations and then send with ids. The nodes' clocks are 100 ms apart, and each node in turn is killed.
 
-The promise (docs/build/turns-history.md): only a message that a deletion overtakes is refused.
+The promise: a message to a deleted conversation begins a new one.
 Each of these is made after its deletion has been answered. With CONTROL=1 the clocks agree.
 """
 

@@ -1,6 +1,6 @@
 """A server's event loop is blocked for 4.5 s at a time, and free for 3 s between, as by a handler with a synchronous model client.
 
-Meanwhile the nodes restart one at a time. Nothing is ever deleted. The promise (T2, and "send it again" in the refusal): a message with an id
+Meanwhile the nodes restart one at a time. Nothing is ever deleted. The promise (T2): a message with an id
 gets in when it is repeated. With CONTROL=1 no node restarts, and with FAULT=split the shard splits instead.
 """
 

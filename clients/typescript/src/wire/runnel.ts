@@ -679,7 +679,6 @@ export interface Append {
   expectedLife: bigint;
   removes: Uint8Array;
   notAfter: bigint;
-  notDeletedSince: bigint;
 }
 
 export const Append_Mode = { ANY: "ANY", EXISTING: "EXISTING", NEW: "NEW" } as const;
@@ -5020,7 +5019,6 @@ function createBaseAppend(): Append {
     expectedLife: 0n,
     removes: new Uint8Array(0),
     notAfter: 0n,
-    notDeletedSince: 0n,
   };
 }
 
@@ -5076,12 +5074,6 @@ export const Append: MessageFns<Append> = {
         throw new globalThis.Error("value provided for field message.notAfter of type uint64 too large");
       }
       writer.uint32(264).uint64(message.notAfter);
-    }
-    if (message.notDeletedSince !== 0n) {
-      if (BigInt.asUintN(64, message.notDeletedSince) !== message.notDeletedSince) {
-        throw new globalThis.Error("value provided for field message.notDeletedSince of type uint64 too large");
-      }
-      writer.uint32(272).uint64(message.notDeletedSince);
     }
     return writer;
   },
@@ -5209,14 +5201,6 @@ export const Append: MessageFns<Append> = {
             }
 
             message.notAfter = reader.uint64() as bigint;
-            continue;
-          }
-          case 34: {
-            if (tag !== 272) {
-              break;
-            }
-
-            message.notDeletedSince = reader.uint64() as bigint;
             continue;
           }
         }

@@ -7,7 +7,6 @@
 mod appending;
 mod apply;
 mod decoded;
-mod deletions;
 mod handles;
 mod lookups;
 mod offspring;
@@ -33,7 +32,6 @@ use runnel_proto::wire::{Cluster, ClusterDiff};
 use smallvec::SmallVec;
 
 pub use apply::{Amendment, Applied, Observer, Subject};
-pub use deletions::{Deleted, Deletions};
 pub use lookups::Lookups;
 pub use offspring::Offspring;
 pub use recent::Recent;
@@ -78,7 +76,6 @@ pub struct State {
     pub lookups: Lookups,
     pub sessions: Sessions,
     pub recent: Recent,
-    pub deletions: Deletions,
     /// In the order of their splits.
     pub offspring: Vec<Offspring>,
     /// Where the shard's hashes begin. While the summary's begin lower, the log is an ancestor's, whose splits don't count.
@@ -127,7 +124,6 @@ impl State {
     pub fn new(space: SpaceId, summary: Summary, seed: u64) -> State {
         State {
             space,
-            deletions: Deletions::beginning_at(summary.time),
             summary,
             table: Table::new(seed),
             lookups: Lookups::default(),

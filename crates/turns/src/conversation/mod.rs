@@ -2,7 +2,6 @@
 
 mod cold;
 pub mod index;
-pub mod lateness;
 mod load;
 pub mod memory;
 pub mod opening;
@@ -53,8 +52,6 @@ pub struct Conversation {
     pub generation: u64,
     output_read: Option<OutputRead>,
     standing: Standing,
-    /// The cluster's time at the latest inspect.
-    inspected_at: u64,
     /// Those of its shard, at the latest inspect.
     gaps: Gaps,
     shared: Option<Arc<Shared>>,
@@ -86,7 +83,6 @@ impl Conversation {
             generation,
             output_read,
             standing,
-            inspected_at: 0,
             gaps: Gaps::default(),
             shared,
             lacks_cold_records: false,

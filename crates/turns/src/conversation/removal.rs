@@ -11,7 +11,6 @@ use runnel_proto::wire::{Append, ChannelInfo, Effects, Message};
 use runnel_proto::{Code, Position};
 
 use super::index::{self, AT_ONCE, check_folder};
-use super::lateness::Freeze;
 use super::load::SHORT_PAGE_BYTES;
 use super::{Conversation, GONE, Want};
 use crate::feed::Feed;
@@ -75,7 +74,6 @@ pub async fn delete(topic: Topic, name: String) -> Outcome<()> {
         prove_right(&topic, &topic.outputs, &format!("{name}/")).await?;
     }
     delete_conversation(&topic, &name, None).await?;
-    Freeze::note_deletion(&topic.io, &name);
     delete_listed(&topic, &topic.outputs, &outputs).await.map_err(unknown)?;
     index::unlist(&topic, &name).await.map_err(unknown)
 }
@@ -105,7 +103,6 @@ pub async fn delete_all(topic: Topic, folder: String) -> Outcome<usize> {
             try_join_all(Vec::from_iter(names.iter().map(|name| delete_conversation(&topic, name, None))))
                 .await?;
         }
-        Freeze::note_deletion(&topic.io, &folder);
         delete_listed(&topic, &topic.outputs, &outputs).await?;
         delete_listed(&topic, &topic.name, &indexes).await?;
         // A conversation that has begun meanwhile has just lost its entry.

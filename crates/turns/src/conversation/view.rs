@@ -110,7 +110,6 @@ impl Conversation {
 
     /// Gives the turns that look different because of it.
     pub(super) fn note_standing(&mut self, info: &ChannelInfo) -> Vec<u64> {
-        self.inspected_at = info.time;
         let (before, position) = (self.standing, self.transcript.position);
         let group = info.groups.iter().find(|group| group.name == DEFAULT);
         let (Some(group), Some(last)) = (group, info.last.filter(|last| last.life == position.life)) else {

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use futures_channel::oneshot;
-use runnel_client_core::{Failure, Instant, Outcome};
+use runnel_client_core::{Failure, Outcome};
 use runnel_proto::name::{DEFAULT, PRIVATE_HEADER, is_private_header};
 use runnel_proto::wire::append::Mode;
 use runnel_proto::wire::appended::Verdict;
@@ -16,7 +16,6 @@ use runnel_proto::{Code, Position};
 use serde::Deserialize;
 use serde_json::Value;
 
-use super::lateness::{self, Origin};
 use super::{Conversation, GONE, Want, index, removal};
 use crate::io::{outgoing, refused, unless};
 use crate::json::{Json, Object};
@@ -55,9 +54,6 @@ pub struct Message {
     headers: BTreeMap<String, String>,
     /// Absent for the previous turn, and otherwise a list of one id or null.
     parent: Option<[Option<String>; 1]>,
-    /// For its appends, once the cluster's time is known.
-    #[serde(skip)]
-    not_deleted_since: u64,
 }
 
 #[derive(Deserialize)]
@@ -160,11 +156,10 @@ impl Message {
             .iter()
             .map(|(name, value)| Header { name: name.clone(), value: value.clone().into() });
         let message = Send { headers: headers.collect(), ..outgoing(record) };
-        let append = match self.when_busy {
+        match self.when_busy {
             WhenBusy::Interrupt => conversation.waking(Some(message), WAKE_ANY),
             _ => Append { messages: vec![message], ..Append::default() },
-        };
-        Append { not_deleted_since: self.not_deleted_since, ..append }
+        }
     }
 
     /// Whether readers make the right turn of it unchecked, and it fits. They ignore a repeated id only until that is archived or trimmed.
@@ -199,18 +194,10 @@ impl Message {
     }
 
     /// Tries once without a load. Only the append confirms what is remembered, so that can let a message in, but never keep it out.
-    async fn append_from_memory(
-        &self,
-        conversation: &mut Conversation,
-        origin: &Origin,
-    ) -> Outcome<Option<Appended>> {
+    async fn append_from_memory(&self, conversation: &mut Conversation) -> Outcome<Option<Appended>> {
         // Only an inspect says whether an unfinished turn has been skipped.
         let may_try = conversation.recall_for_send().await
             && (self.when_busy == WhenBusy::Queue || conversation.transcript.current().is_none());
-        // "There is no such conversation" holds again after a deletion.
-        let would_notice_deletion =
-            conversation.transcript.position.life != 0 && origin.is_recent(&conversation.topic.io);
-        let may_try = may_try && (self.is_id_new || would_notice_deletion);
         if !may_try || !self.check(conversation).await.unwrap_or(false) {
             return Ok(None);
         }
@@ -286,15 +273,7 @@ async fn ask_for_room(conversation: &Conversation) -> Outcome<bool> {
 }
 
 /// A message that `reject` keeps out is refused with `NOT_AVAILABLE`.
-pub async fn send(topic: Topic, message: Message, made_at: Instant) -> Outcome<()> {
-    let (io, mut origin) = (topic.io.clone(), Origin::of_call(&topic.io, &message.conversation, made_at));
-    match store(topic, message, &mut origin).await {
-        Ok(()) => Ok(()),
-        Err(failure) => Err(lateness::explain(&io, failure).await),
-    }
-}
-
-async fn store(topic: Topic, mut message: Message, origin: &mut Origin) -> Outcome<()> {
+pub async fn send(topic: Topic, message: Message) -> Outcome<()> {
     check_label("a turn's id", &message.id)?;
     if message.headers.keys().any(|name| is_private_header(name)) {
         let why = format!("a turn cannot have the header {PRIVATE_HEADER}, since its readers must see it");
@@ -306,7 +285,7 @@ async fn store(topic: Topic, mut message: Message, origin: &mut Origin) -> Outco
     let racing = MAX_RACING.min(topic.io.deadline().saturating_duration_since(topic.io.now()).mul_f32(0.9));
     let (deadline, mut races) = (topic.io.now() + racing, 0);
     let mut room_patience = Some(ROOM_PATIENCE.min(racing / 2));
-    let mut appended = message.append_from_memory(&mut conversation, origin).await?;
+    let mut appended = message.append_from_memory(&mut conversation).await?;
     while appended.is_none() {
         if races > MAX_RACES && topic.io.now() > deadline {
             let why = format!(
@@ -321,17 +300,9 @@ async fn store(topic: Topic, mut message: Message, origin: &mut Origin) -> Outco
             measured = info.last;
             message.needs_no_history(info, topic.max_bytes)
         };
-        let asked_at = topic.io.now();
-        let loaded = match message.when_busy {
-            WhenBusy::Reject => conversation.load(Want::Last(0)).await.map(|()| Some(true))?,
-            _ => conversation.load_if_allowed(can_do_without).await?,
-        };
-        // Nobody can have repeated a message whose id is new.
-        if loaded.is_some() && !message.is_id_new {
-            origin.note_load(&conversation, asked_at).await?;
-            message.not_deleted_since = origin.not_deleted_since();
-        }
-        if loaded != Some(true) {
+        if message.when_busy == WhenBusy::Reject {
+            conversation.load(Want::Last(0)).await?;
+        } else if let loaded @ (None | Some(false)) = conversation.load_if_allowed(can_do_without).await? {
             let append =
                 Append { expected_last: loaded.and(measured), ..message.to_append(&conversation, false) };
             let Some(appended) = unless(&[Code::WrongPosition], conversation.append(append).await)? else {

@@ -3,7 +3,7 @@
 use runnel_model::append::Append;
 use runnel_model::channel::Key;
 use runnel_model::command::Action;
-use runnel_model::ids::{ConnectionId, GroupId, LogTime, TopicId};
+use runnel_model::ids::{ConnectionId, GroupId, TopicId};
 use runnel_model::message::NameHash;
 use runnel_proto::limits::MAX_HEADERS;
 use runnel_proto::wire::append::Mode;
@@ -21,11 +21,6 @@ use crate::leader::context::LeaderContext;
 use crate::leader::context::proposals::MAX_COMMAND_BYTES;
 use crate::leader::context::reply_to::ReplyTo;
 use crate::leader::leading::Leading;
-use crate::state::Deleted;
-
-/// A page waits so many milliseconds for a silent server before it repeats its message at another. A younger append is
-/// given the benefit of the doubt, so that a split or a restart refuses none.
-const SOONEST_REPEAT: u64 = 5_000;
 
 fn check(append: &wire::Append, topic: &Topic) -> Result<(), Error> {
     limits::check_append(append, topic.max_message_bytes as usize)?;
@@ -90,9 +85,6 @@ impl Leading<'_> {
         append: &wire::Append,
     ) -> Result<(), Error> {
         let target = target_of(reply_to.connection, call, append, &mut self.cx)?;
-        if append.not_deleted_since != 0 {
-            self.check_not_deleted(target.key, append.not_deleted_since)?;
-        }
         if !is_metered(reply_to.connection, call, &self.cx) {
             return self.log_append(reply_to, call, target, append, None);
         }
@@ -115,20 +107,6 @@ impl Leading<'_> {
         self.log_append(reply_to, call, target, &hollow, Some(refusal.code()))?;
         self.parts.forecasts.note_unpaid(reply_to, refusal);
         Ok(())
-    }
-
-    fn check_not_deleted(&mut self, key: Key, since: LogTime) -> Result<(), Error> {
-        let why = match self.cx.state.deletions.since(key, since) {
-            Deleted::Yes => "the conversation was deleted while this was on its way",
-            Deleted::Unknown if self.cx.time() > since.saturating_add(SOONEST_REPEAT) => {
-                "the conversation may have been deleted while this was on its way"
-            }
-            _ if self.parts.forecasts.is_being_deleted(key) => {
-                return Err(Error::new(Code::Overloaded, "a deletion is ahead of the append; send it again"));
-            }
-            _ => return Ok(()),
-        };
-        Err(Error::new(Code::NoSuchChannel, why))
     }
 
     fn log_append(

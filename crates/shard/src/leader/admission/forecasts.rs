@@ -72,7 +72,7 @@ impl Forecasts {
         if producer.is_none() && mode != Mode::New && append.order.is_empty() && expected_last.is_none() {
             return Forecast::New;
         }
-        if self.is_being_deleted(key) {
+        if !self.deletes.is_empty() && self.deletes.contains_key(&hash((key.topic, key.name))) {
             return Forecast::Unknown;
         }
         // The last one in the log may itself be a repeat, so to follow it does not prove an append new.
@@ -108,10 +108,6 @@ impl Forecasts {
             Ok(verdict) if !is_accepted(verdict) => Forecast::NoEffect,
             _ => new_if_sure(cx),
         }
-    }
-
-    pub fn is_being_deleted(&self, key: Key) -> bool {
-        !self.deletes.is_empty() && self.deletes.contains_key(&hash((key.topic, key.name)))
     }
 
     pub fn note_paid(&mut self, call: ReplyTo, key: Key, append: &wire::Append) {

@@ -187,12 +187,7 @@ impl State {
             Action::Append(append) => {
                 let append = Append::decode(append).expect(CHECKED);
                 let (has_effects, bytes_before) = (append.effects.is_some(), record.producer_bytes());
-                let (key, was_closed) = (append.key, record.is_closed());
                 let result = self.apply_append(caller, record, append, entry, observer.counters());
-                // Beside a feed, that is a deletion's point of no return.
-                if !was_closed && record.is_closed() {
-                    self.note_deletion(key);
-                }
                 // The table knows a decoded record's size only as of when it was last encoded.
                 only_adds_messages = !has_effects
                     && record.producer_bytes() == bytes_before
@@ -205,16 +200,12 @@ impl State {
                 let session = if is_leased && change.is_a_holder_s() { NO_SESSION } else { origin.session };
                 let may_clear_deaths =
                     change == Change::Resume && record.cursors.iter().any(|it| it.worker_deaths > 0);
-                let was_closed = record.is_closed();
                 let result = self.change(key.topic, record, (group, token, session), change, caller.unpaid);
                 if may_clear_deaths && result.is_ok() {
                     self.summary.remove_cleared_verdicts(key, record);
                 }
                 if matches!(change, Change::Delete { .. }) && result.is_ok() {
                     self.summary.verdicts.retain(|it| it.topic != key.topic.0 || it.channel != key.name);
-                    if !was_closed {
-                        self.note_deletion(key);
-                    }
                 }
                 if result.is_ok() {
                     self.count_holds(topic, change, attached, session);
