@@ -4,6 +4,7 @@
 
 **A watch.** A program that called `turns.watch`, sent, and then looped could find its answer in the snapshot, and get no event for it. Python and TypeScript now make the call at once, and the core keeps the client's later changes of that conversation behind the snapshot's load.
 The writes' own queue would have made watchers load one at a time. A change that waits out its timeout there is refused. **Test.** `test_a_watch_begins_where_it_is_called`, and its like in TypeScript.
+This fix had two faults of its own, and [was undone](5155-a-watch-must-not-hold-up-writes.md).
 
 **An A2A caller.** The round must wait through an outage, or its task never ends. Its caller need not: if nothing is saved within the client's `timeout`, it gets an unknown outcome, and the round goes on.
 **Test.** `test_a_message_that_a_quota_keeps_out_is_answered_by_the_deadline`, which now lets a short timeout pass, since a refusal that comes at once must not end the call.

@@ -15,6 +15,8 @@ Each case failed in 3 of 3 runs, and passes with `CONTROL=1`.
 | `a-woken-server-s-stop-ends-a-new-conversation-s-turn` | A deletion forgets the stops' keys, and only messages say how old they are. | Yes |
 | `an-import-overtakes-its-client-s-watch` | Neither an import nor `client.delete` waits for the snapshot. | Yes, where it was not promised |
 
+The two regressions of watches ended when [their cause was undone](5155-a-watch-must-not-hold-up-writes.md).
+
 ## What held
 
 - With equal clocks, 40 users deleted and at once sent six messages with ids, from one client and from two. In 42,000 rounds beside kills, pauses, restarts of all nodes and 14 splits, none was refused, lost or out of order.

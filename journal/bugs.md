@@ -1019,3 +1019,4 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [5104](5104-a-bystander-was-stranded.md) The judge of repairs knew only the damaged node's excuse.
 - [5140](5140-a-task-that-had-looked-stayed-refused.md) A TypeScript task that had seen its refusal stayed refused.
 - [5120](5120-a-test-of-late-messages-and-watches.md) A test of late messages and of where a watch begins.
+- [5155](5155-a-watch-must-not-hold-up-writes.md) A watch held up its client's writes, so its fix was undone.

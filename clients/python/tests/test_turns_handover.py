@@ -148,6 +148,7 @@ async def test_a_short_suspension_loses_no_usage(
     assert (await turns.read("c"))[0]["usage"] == {"input": 100}
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a watch opens only at its first wait")
 @pytest.mark.parametrize("change", ["send", "delete"])
 async def test_a_watch_begins_where_it_is_called(change: str, turns: Turns) -> None:
     await turns.send("c", "old")

@@ -3,14 +3,14 @@
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
+use futures_util::FutureExt;
 use futures_util::future::{BoxFuture, ready};
-use futures_util::{FutureExt, TryFutureExt};
 use runnel_client_core::{Instant, Outcome};
 use runnel_proto::Code;
 use serde::{Deserialize, Serialize};
 
 use crate::conversation::transfer::{export, import};
-use crate::conversation::{index, opening, removal, watch, writes};
+use crate::conversation::{index, removal, watch, writes};
 use crate::feed::{self, consumer};
 use crate::io::{Io, refused};
 use crate::json::encode;
@@ -106,17 +106,7 @@ pub fn begin(
         _ => io.ending_by(made_at + io.timeout),
     };
     let topic = Topic::new(io, registry.clone(), topic, max_bytes);
-    // Any other change of a conversation waits for these once it has its place among the writes.
-    let watches = match &op {
-        Op::Trim { conversation, .. }
-        | Op::Delete { conversation }
-        | Op::DeleteReporting { conversation, .. } => {
-            Some(opening::earlier_ones(&topic, conversation, false))
-        }
-        Op::DeleteAll { folder } => Some(opening::earlier_ones(&topic, folder, true)),
-        _ => None,
-    };
-    let work = match op {
+    match op {
         Op::Open(open) => task(topic.open(open)),
         Op::Send(message) => task(writes::send(topic, message, made_at)),
         Op::Stop(stop) => task(writes::stop(topic, stop)),
@@ -147,9 +137,5 @@ pub fn begin(
         Op::Attempt { attempt, note } => {
             task(draft::take_note(lock(registry).drafts.get(&attempt).cloned(), note))
         }
-    };
-    match watches {
-        Some(watches) => watches.and_then(|()| work).boxed(),
-        None => work,
     }
 }

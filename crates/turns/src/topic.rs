@@ -14,7 +14,6 @@ use serde::Deserialize;
 
 use crate::conversation::Shared;
 use crate::conversation::memory::Memory;
-use crate::conversation::opening::Openings;
 use crate::feed::follower::Progress;
 use crate::io::{Io, refused, unless};
 use crate::server::draft::Draft;
@@ -32,7 +31,6 @@ pub struct Registry {
     /// The number of each conversation's latest write that has not ended, and what tells of its end.
     pub writes: BTreeMap<(String, String), (u64, oneshot::Receiver<()>)>,
     pub watched: BTreeMap<(String, String), Weak<Shared>>,
-    pub openings: Openings,
     pub memory: Memory,
     /// The ends of the conversations that imports have left, without their turns. Their times are estimates.
     pub import_ends: Memory,

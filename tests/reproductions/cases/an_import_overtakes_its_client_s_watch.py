@@ -1,6 +1,6 @@
-"""A program begins to watch a long conversation, and then imports a turn into it, or deletes it with `client.delete`.
+"""A program watches a long conversation, and then imports into it, or deletes it with `client.delete`.
 
-The promise (`turns.watch`): "The snapshot has none of this client's later calls." With CONTROL=1 it uses `send` and `turns.delete`.
+The snapshot should have none of this client's later calls. With CONTROL=1 the program takes it first.
 """
 
 import asyncio
@@ -24,14 +24,13 @@ async def main() -> None:
         "imported": lambda name: turns.import_([{"conversation": name, "id": "new", "content": "?"}]),
         "deleted": lambda name: client.delete(name, topic="turns", force=True),
     }
-    if os.environ.get("CONTROL"):
-        changes = {"sent": lambda name: turns.send(name, "?"), "deleted": turns.delete}
     for name, change in changes.items():
         lines = [{"conversation": name, "id": str(n), "content": "x" * 20_000} for n in range(TURNS)]
         await other.import_(lines)
         async with contextlib.aclosing(turns.watch(name)) as events:
+            early = await anext(events) if os.environ.get("CONTROL") else None
             await change(name)
-            seen[name] = len((await anext(events))["turns"])
+            seen[name] = len((early or await anext(events))["turns"])
     judge(set(seen.values()) == {TURNS}, f"There were {TURNS} turns, and the snapshots have {seen}.")
 
 

@@ -36,13 +36,8 @@ export class Link {
     return this.engine.call(write, (json: string) => (JSON.parse(json) ?? undefined) as T, {});
   }
 
-  /** Asks for each piece only once the last has been taken. If it `announces`, an empty one says that the call is made. */
-  async *watch(
-    fields: object,
-    signal?: AbortSignal,
-    op = "watch",
-    announces = false,
-  ): AsyncGenerator<Buffer, void> {
+  /** Asks for each piece only once the last has been taken. */
+  async *watch(fields: object, signal?: AbortSignal, op = "watch"): AsyncGenerator<Buffer, void> {
     if (signal?.aborted) return;
     const { engine } = this;
     let [call, hasEnded, take]: [number, boolean, (data?: Buffer) => void] = [0, false, ignore];
@@ -61,7 +56,6 @@ export class Link {
     const unwatch = signal && onAbort(signal, end);
     ended.then(end, end);
     try {
-      if (announces) yield Buffer.alloc(0);
       while (!hasEnded) {
         const pulled = new Promise<Buffer | undefined>((resolve) => (take = resolve));
         engine.commands.pull(call);

@@ -214,27 +214,15 @@ export class Turns<Content = unknown> {
   /**
    * Gives a `snapshot` event, and then `turn`, `text`, `part` and `heartbeat` events until the signal is aborted. With
    * `last`, a snapshot has only so many of the latest turns, and every unfinished one. It needs only `read`, and works
-   * before the first message. The snapshot has none of this client's later calls. If the conversation is deleted or
-   * trimmed, a new one follows.
+   * before the first message. If the conversation is deleted or trimmed, a new snapshot follows.
    * Do not change a finished turn or any `content`, which the conversation's other watchers share.
    */
-  watch(
+  async *watch(
     conversation: string,
     options: WaitOptions & { last?: number | undefined } = {},
   ): AsyncGenerator<TurnEvent<Content>, void> {
     limits.checkOptions(options, ["signal", "last"]);
-    const events = this.#events(conversation, options.last, options.signal);
-    // A generator would make its call only at the first wait for an event.
-    void events.next();
-    return events as AsyncGenerator<TurnEvent<Content>, void>;
-  }
-
-  /** First yields nothing, once the call is made. An error comes after that. */
-  async *#events(
-    conversation: string,
-    last: number | undefined,
-    signal: AbortSignal | undefined,
-  ): AsyncGenerator<TurnEvent<Content> | undefined, void> {
+    const { signal, last } = options;
     const [shared, turns] = [
       this.#watched.get(conversation) ?? new Shared<Content>(),
       [] as TurnState<Content>[],
@@ -247,19 +235,13 @@ export class Turns<Content = unknown> {
     };
     // A watcher that is aborted while it waits at a `yield` may never reach the `finally`.
     const unwatch = signal && onAbort(signal, () => leave());
-    const pieces = this[LINK].watch({ conversation, last, sse: false }, signal, "watch", true);
     try {
-      const begun = pieces.next();
-      begun.catch(ignore);
-      yield;
-      await begun;
-      for await (const piece of pieces) {
+      for await (const piece of this[LINK].watch({ conversation, last, sse: false }, signal)) {
         for (const event of shared.eventsIn(piece.toString(), turns)) if (!signal?.aborted) yield event;
       }
     } finally {
       unwatch?.();
       leave();
-      await pieces.return();
     }
   }
 

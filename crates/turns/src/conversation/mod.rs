@@ -5,7 +5,6 @@ pub mod index;
 pub mod lateness;
 mod load;
 pub mod memory;
-pub mod opening;
 mod recall;
 pub mod removal;
 mod title;

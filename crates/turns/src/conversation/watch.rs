@@ -12,7 +12,6 @@ use runnel_proto::Code;
 use runnel_proto::wire::Followed;
 use serde::Deserialize;
 
-use super::opening::Opening;
 use super::view::Cursor;
 use super::{Conversation, GONE, Shared, Want};
 use crate::feed::deletion;
@@ -123,30 +122,21 @@ impl Conversation {
 ///
 /// Server-sent events are for a reader whose access was checked once. They end when that check has grown old, or when
 /// the conversation that it was for has gone. Any other watch ends only by a failure.
-pub fn watch(
-    topic: Topic,
-    call: u64,
-    control: Watched<Control>,
-    request: Watch,
-) -> impl Future<Output = Outcome<()>> {
+pub async fn watch(topic: Topic, call: u64, control: Watched<Control>, request: Watch) -> Outcome<()> {
+    check_conversation(&request.conversation).and(check_count(request.last))?;
     let conversation = Conversation::new(&topic, &request.conversation);
     let ends_at = request.sse.then(|| topic.io.now() + Duration::from_millis(request.lasts.into()));
-    // Server-sent events are for another program, whose calls have no order with this client's.
-    let opening = (!request.sse).then(|| Opening::begin(&topic, &request.conversation));
     let mut watcher =
-        Watcher { conversation, call, control, request, unsent: String::new(), ends_at, life: None, opening };
-    async move {
-        check_conversation(&watcher.request.conversation).and(check_count(watcher.request.last))?;
-        while watcher.snapshot().await? {
-            unless(GONE, watcher.follow().await)?;
-            if watcher.is_over() {
-                break;
-            }
+        Watcher { conversation, call, control, request, unsent: String::new(), ends_at, life: None };
+    while watcher.snapshot().await? {
+        unless(GONE, watcher.follow().await)?;
+        if watcher.is_over() {
+            break;
         }
-        watcher.write_event(Object::of_type("reconnect"));
-        watcher.flush().await;
-        Ok(())
     }
+    watcher.write_event(Object::of_type("reconnect"));
+    watcher.flush().await;
+    Ok(())
 }
 
 struct Watcher {
@@ -158,7 +148,6 @@ struct Watcher {
     ends_at: Option<Instant>,
     /// That of the conversation which the reader was let into. It is 0 until one has begun.
     life: Option<u64>,
-    opening: Option<Opening>,
 }
 
 fn poll_slot<T>(slot: &mut Option<BoxFuture<T>>, context: &mut Context) -> Option<T> {
@@ -226,7 +215,6 @@ impl Watcher {
                 (start, if conversation.has_turns_before(start) { r#""more":true,"# } else { "" }.into())
             }
         };
-        self.opening = None;
         if !self.enter_life().await {
             self.write_event(Object::of_type("snapshot").with_raw("turns", &["[]"]));
             return Ok(false);

@@ -99,11 +99,9 @@ impl Ticket {
         let (_ended, end) = oneshot::channel();
         let earlier = lock(&topic.registry).writes.insert(key.clone(), (number, end));
         let ticket = Ticket { topic: topic.clone(), key, number, _ended };
-        let watches = super::opening::earlier_ones(topic, conversation, false);
         if let Some((_, end)) = earlier {
             _ = end.await;
         }
-        watches.await?;
         Ok(ticket)
     }
 }
