@@ -1020,3 +1020,4 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [5140](5140-a-task-that-had-looked-stayed-refused.md) A TypeScript task that had seen its refusal stayed refused.
 - [5120](5120-a-test-of-late-messages-and-watches.md) A test of late messages and of where a watch begins.
 - [5150](5150-the-refusal-of-late-messages-is-undone.md) The refusal of late messages refused plain sends, and is undone.
+- [5155](5155-a-watch-must-not-hold-up-writes.md) A watch held up its client's writes, so its fix was undone.

@@ -4,7 +4,6 @@ mod cold;
 pub mod index;
 mod load;
 pub mod memory;
-pub mod opening;
 mod recall;
 pub mod removal;
 mod title;
