@@ -98,7 +98,7 @@ async def test_an_inner_result_or_response_may_be_larger_than_a_step(model: Stan
 async def test_a_pydantic_run_in_a_tool_s_thread_is_billed(new_turns: Callable[[], Any]) -> None:
     def make(world: World) -> Program:
         async def run() -> str:
-            async with AsyncOpenAI(api_key="none", base_url=world.url, max_retries=0) as client:
+            async with AsyncOpenAI(api_key="none", base_url=world.url, max_retries=0, timeout=None) as client:
                 model = OpenAIChatModel("m", provider=OpenAIProvider(openai_client=client))
                 return (await pydantic_ai.Agent(model, instructions="billing").run("Go.")).output
 

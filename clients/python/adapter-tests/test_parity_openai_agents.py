@@ -27,7 +27,8 @@ from runnel.turns import Turn
 
 PROGRAMS: list[Callable[[World], Program]] = []
 ALLOW = ToolGuardrailFunctionOutput.allow()
-CLIENT = AsyncOpenAI(api_key="none", base_url="http://127.0.0.1:1", max_retries=0)
+# By default it gives up connecting after 5 s, which a busy event loop can take.
+CLIENT = AsyncOpenAI(api_key="none", base_url="http://127.0.0.1:1", max_retries=0, timeout=None)
 
 
 def model_of(world: World, name: str = "m") -> agents.Model:

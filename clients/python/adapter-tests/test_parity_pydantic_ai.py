@@ -36,7 +36,8 @@ from runnel.adapters import ag_ui
 from runnel.turns import Turn
 
 PROGRAMS: list[Callable[[World], Program]] = []
-CLIENT = AsyncOpenAI(api_key="none", base_url="http://127.0.0.1:1", max_retries=0)
+# By default it gives up connecting after 5 s, which a busy event loop can take.
+CLIENT = AsyncOpenAI(api_key="none", base_url="http://127.0.0.1:1", max_retries=0, timeout=None)
 
 
 def agent_of(world: World, name: str = "main", **options: Any) -> Agent[Any, Any]:
