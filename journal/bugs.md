@@ -1015,3 +1015,4 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [4931](4931-new-fields-changed-a-fingerprint.md) New fields changed a call's fingerprint.
 - [4932](4932-an-erasure-passed-over-backups-of-folders.md) An erasure passed over backups of folders.
 - [4933](4933-four-bugs-that-a-second-look-left-open.md) Four bugs that a second look left open.
+- [5130](5130-a-context-came-back-too-eagerly.md) A context came back too eagerly.
