@@ -15,7 +15,11 @@ The first six programs ran in server processes of their own, through an approval
 
 A fresh client that keeps its latest response also fails its turn after an approval, and completed at `12d643ee`. 4962 names that, and the flag, as costs.
 
-**What held.** In every run that completed, the answer and the usage were right, and the second call of a handler showed nothing twice.
+A shared holder is never restored, but its changes are now stored, so a client's new token is in the conversation's steps. Reading one with a lock and 10,000 small records took 0.4 s of the event loop's CPU in one step, and under 1 ms at `12d643ee` (one run each, at a load of 200).
+
+With a shared counter that other turns move, two approvals call the handler 5 times with OpenAI's SDK and 7 times with Pydantic AI, in 3 and 5 attempts. `12d643ee` called it 3 times. Usage that a handler adds outside a step counts each time.
+
+**What held.** In every run that completed, the text and the models' usage were right.
 
 ## A flaky test
 

@@ -3,7 +3,9 @@
 from __future__ import annotations
 
 import asyncio
+import dataclasses
 import itertools
+import json
 import time
 from collections.abc import AsyncIterator
 from typing import Any
@@ -16,12 +18,12 @@ import test_parity_pydantic_ai as pydantic
 from ag_ui import core
 from conftest import answering, latest
 from langchain_core.language_models import FakeListChatModel
-from parity import Call, Program, World, worlds
+from parity import SECRET, Call, Program, World, worlds
 from test_contexts import approve_all, both, changing
 from test_parity_openai_agents import Customer
 
 from runnel.adapters import ag_ui
-from runnel.turns import Turns
+from runnel.turns import Turn, Turns
 
 pytestmark = pytest.mark.xfail(strict=True, raises=AssertionError, reason="see docs/known-issues.md")
 
@@ -124,6 +126,21 @@ async def test_a_record_that_each_attempt_loads_is_not_set_back(framework: Any, 
         turns, make, lambda: database.update(balance=database["balance"] + next(deposits, 0))
     )
     assert (turn["status"], database) == ("completed", {"balance": 580})
+
+
+async def test_no_step_has_the_token_that_a_shared_client_has_fetched(turns: Turns) -> None:
+    shop, given = Shop(), list[Turn]()
+
+    def make(world: World) -> Program:
+        def handler(turn: Turn) -> AsyncIterator[Any]:
+            given.append(turn)
+            return made.handler(turn)
+
+        refresh = changing(openai, lambda: {"shop": shop}, lambda it: setattr(it["shop"], "_token", SECRET))
+        return dataclasses.replace(made := refresh(world), handler=handler)
+
+    await approve_all(turns, make)
+    assert SECRET not in json.dumps(given[-1].steps)
 
 
 async def test_a_hook_finds_what_it_has_noted_at_its_tool_s_start(turns: Turns) -> None:
