@@ -21,7 +21,17 @@ With a shared counter that other turns move, two approvals call the handler 5 ti
 
 **What held.** In every run that completed, the text and the models' usage were right.
 
+## Which part causes what
+
+| Trial in a copy of the library | Tests that still fail, of 14 |
+|---|---|
+| `_is_ours` is always false, so holders are not read | 8: the list, the balance, the pool, the hook and LangChain's id |
+| `prepare` never calls the handler again | 3: the two mails, the token and LangChain's id |
+| Both | 1: LangChain's id |
+
+With both, `test_contexts.py` loses only its tests of those two parts. Links, hooks' counts and a question's changes still pass.
+
 ## A flaky test
 
 With five runs on two cores, at a load of 300, `test_a_change_to_what_each_attempt_makes_afresh_comes_back` failed in two. OpenAI's client gives up connecting after 5 s, the tests allow it no retry, and `compare` runs its cuts side by side in one event loop.
-Those clients now have no timeout. `compare` keeps its own deadline and all its checks.
+Those clients now have no timeout. `compare` keeps its own deadline and all its checks. Ten runs then passed, three or four at a time on two cores.
