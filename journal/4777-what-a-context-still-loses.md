@@ -1,6 +1,6 @@
 # What a context still loses
 
-**Found by** an independent test, with real servers and kills. These faults of [4641](4641-a-replay-of-an-openai-agent-calls-nothing.md) were open until [4960](4960-which-objects-turns-share.md) to [4962](4962-a-context-lost-changes-and-references.md).
+**Found by** an independent test, with real servers and kills. These faults of [4641](4641-a-replay-of-an-openai-agent-calls-nothing.md) were taken up in [4960](4960-which-objects-turns-share.md) to [4962](4962-a-context-lost-changes-and-references.md). [5135](5135-three-guesses-undone.md) says which are still open.
 
 | Fault | Cause | At `38686322` |
 |---|---|---|

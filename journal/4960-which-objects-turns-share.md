@@ -1,5 +1,7 @@
 # 4960. Which objects turns share
 
+**This was undone** ([5135](5135-three-guesses-undone.md)). It set back loaded records and pools' objects, so its code is gone and the problem is open again.
+
 **Problem.** A replay made a tool's change again only where it found the value that the tool had found ([4777](4777-what-a-context-still-loses.md)). So a field that begins as the time or a new id lost its change in silence.
 No rule about values can mend that. `"a"` to `"b"`, and now `"c"`, is both a fresh id that must be set, and a shared stock that must not. The expected failure and `test_another_server_s_shared_object_is_not_set_back` were that same input.
 

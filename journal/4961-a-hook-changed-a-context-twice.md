@@ -8,3 +8,5 @@
 Skipping the call would break a hook that pairs a start with an end. Subtracting its change from the step's fails where both add to one list.
 
 **Test.** `test_a_hook_s_change_beside_a_running_tool_is_made_once`, `test_a_hook_s_change_beside_a_guardrail_is_made_once`.
+
+**Afterwards.** This fix stayed when two others of its commit were undone ([5135](5135-three-guesses-undone.md)).

@@ -15,6 +15,9 @@ The first links passed every written test, and failed 58 of 300 seeds of `test_c
 
 **Cost.** A fresh object that holds a resource now fails the next attempt if one step has changed both its data and its resources. Its flags come back too, even one that describes its connection, as a dataclass's did.
 
+**Afterwards.** The first row's fix was undone, with its cost, and that fault is open again ([5135](5135-three-guesses-undone.md)). The other five stay.
+The seeds passed only because a replay knew that every object was fresh. Without that, about half fail by an older fault.
+
 ## Still open
 
 **A connection that a tool itself puts in an empty place.** Two programs have the same first attempt. In one, the next tool opens it if it is `None`. In the other, it commits if it is not.

@@ -16,3 +16,5 @@ The expected failure asked for more than the framework gives. `test_a_date_in_a_
 
 The example of [4382](4382-two-hangs-and-a-graph-without-signs.md) did have one: steps, and then a snapshot with a new message whose id begins with LangChain's `lc_`. That is now refused. So is any other agent that sends both and no `RAW` event.
 With other ids, the events are a start, steps, the messages and an end. A stateless agent can send the same bytes, and waiting brings no more. That case stays an expected failure.
+
+**Afterwards.** That refusal was undone ([5135](5135-three-guesses-undone.md)), since any agent that calls a LangChain model has such ids. The example is an expected failure again, and the copied skip is still refused.

@@ -1,7 +1,7 @@
 # 5130. A context came back too eagerly
 
 **Found by** an independent test of [4960](4960-which-objects-turns-share.md), [4962](4962-a-context-lost-changes-and-references.md) and [4964](4964-three-proofs-tried-again.md).
-The first six programs ran in server processes of their own, through an approval or a `SIGKILL`, with the libraries of `12d643ee` and of `956cde15`. The last ran only as its test. **All seven work at `12d643ee`.** They are open, in `test_open_contexts.py`.
+The first six programs ran in server processes of their own, through an approval or a `SIGKILL`, with the libraries of `12d643ee` and of `956cde15`. The last ran only as its test. **All seven work at `12d643ee`.** [5135](5135-three-guesses-undone.md) has fixed them, and "now" below means before that.
 
 | Program | At `12d643ee` | Now | Cause |
 |---|---|---|---|

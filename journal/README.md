@@ -454,5 +454,6 @@ When you add an entry, add one line for it to the list where it belongs.
 - [4731](4731-an-effect-apart-from-its-outcome.md) With a transform, the AI SDK's adapter stores a call's effect apart from its outcome.
 - [4890](4890-fixes-and-the-faults-of-fixes.md) The open bugs, what was fixed since `38686322`, the faults that the fixes had, and what they cost.
 - [4903](4903-the-nightly-cases-after-the-fixes.md) What the nightly cases showed after the fixes, and a list of their own for those of open bugs.
-- [4960](4960-which-objects-turns-share.md) A handler is called twice to learn which of its context's objects turns share.
+- [4960](4960-which-objects-turns-share.md) A handler is called twice to learn which of its context's objects turns share. That was undone.
 - [4964](4964-three-proofs-tried-again.md) The proofs about a remote graph and a copied skip, tried again.
+- [5135](5135-three-guesses-undone.md) Three guesses about contexts and graphs are undone, since they broke more than they fixed.

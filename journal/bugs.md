@@ -1016,3 +1016,4 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [4932](4932-an-erasure-passed-over-backups-of-folders.md) An erasure passed over backups of folders.
 - [4933](4933-four-bugs-that-a-second-look-left-open.md) Four bugs that a second look left open.
 - [5130](5130-a-context-came-back-too-eagerly.md) A context came back too eagerly.
+- [5136](5136-an-edited-object-is-not-replaced.md) An object that a tool has edited and replaced is not replaced in a replay.

@@ -7,7 +7,6 @@ import contextlib
 import dataclasses
 import functools
 import threading
-import uuid
 from collections.abc import AsyncIterator, Callable
 from typing import Any
 
@@ -47,19 +46,6 @@ def changing(framework: Any, context: Callable[[], Any], first: Change, *later: 
     return make
 
 
-def greeting(make: Make) -> Make:
-    def greets(world: World) -> Program:
-        async def handler(turn: Turn) -> AsyncIterator[Any]:
-            yield {"type": "greeting"}
-            async with contextlib.aclosing(made.handler(turn)) as parts:
-                async for part in parts:
-                    yield part
-
-        return dataclasses.replace(made := make(world), handler=handler)
-
-    return greets
-
-
 async def approve_all(turns: Turns, make: Make, meanwhile: Callable[[], object] = dict) -> Any:
     async with worlds() as new_world:
         made = make(world := new_world())
@@ -75,29 +61,12 @@ async def approve_all(turns: Turns, make: Make, meanwhile: Callable[[], object] 
     return turn
 
 
-def afresh() -> dict[str, Any]:
-    return {"id": uuid.uuid4().hex, "notes": [uuid.uuid4().hex]}
+def alike() -> dict[str, Any]:
+    return {"id": "the handler's", "notes": ["none"]}
 
 
 def overwrite(context: dict[str, Any]) -> None:
     context["id"], context["notes"][0] = "the tool's", "first"
-
-
-@both
-@pytest.mark.parametrize("wrap", [lambda it: it, greeting], ids=["at once", "after a chunk"])
-async def test_a_change_to_what_each_attempt_makes_afresh_comes_back(
-    framework: Any, wrap: Callable[[Make], Make], new_turns: Any
-) -> None:
-    await compare(wrap(changing(framework, afresh, overwrite, lambda it: it["notes"].append(2))), new_turns)
-
-
-@both
-async def test_a_handler_that_is_called_again_says_nothing_twice(framework: Any, turns: Turns) -> None:
-    turn = await approve_all(turns, greeting(changing(framework, afresh, overwrite)))
-    assert turn["status"] == "completed"
-    assert [
-        it.get("name", it["type"]) for it in turn["parts"] if it["type"] in ("greeting", "tool_call")
-    ] == [*("greeting", "first", "later_0")]
 
 
 class Basket:
@@ -112,20 +81,20 @@ class Basket:
 
 
 @both
-async def test_what_turns_share_is_not_set_back_beside_what_is_made_afresh(
+async def test_what_turns_share_is_not_set_back_beside_a_turn_s_own_change(
     framework: Any, turns: Turns
 ) -> None:
     shared, pool, customer = {"ledger": ["old"], "stock": 100}, Basket(threading.Lock()), Customer(card="old")
     contexts: list[Any] = []
 
     def context() -> Any:
-        contexts.append(afresh() | {"shared": shared, "pool": pool, "all": [customer, Customer(card="own")]})
+        contexts.append(alike() | {"shared": shared, "pool": pool, "all": [customer]})
         return contexts[-1]
 
     def change(it: Any) -> None:
         overwrite(it)
         shared["ledger"].append("mine")
-        shared["stock"], pool.card, customer.card, it["all"][1].card = 99, "busy", "mine", "new"
+        shared["stock"], pool.card, customer.card = 99, "busy", "mine"
 
     def other_turns() -> None:
         shared.update(ledger=["another turn's"], stock=40)
@@ -135,7 +104,7 @@ async def test_what_turns_share_is_not_set_back_beside_what_is_made_afresh(
     assert (turn["status"], contexts[-1]["id"]) == ("completed", "the tool's")
     assert (shared, pool.card) == ({"ledger": ["another turn's"], "stock": 40}, "the card on file")
     assert contexts[-1]["all"][0] is customer
-    assert [it.card for it in contexts[-1]["all"]] == ["another turn's", "new"]
+    assert customer.card == "another turn's"
 
 
 @both
@@ -153,18 +122,6 @@ async def test_a_context_that_begins_alike_is_made_once_in_each_attempt(framewor
     async with httpx.AsyncClient() as client:
         turn = await approve_all(turns, changing(framework, context, change))
     assert (turn["status"], turn["attempt"], len(contexts), contexts[-1]["notes"]) == ("completed", 2, 2, [1])
-
-
-@both
-@pytest.mark.parametrize("is_listed", [False, True])
-async def test_a_change_beside_a_resource_comes_back(framework: Any, is_listed: bool, new_turns: Any) -> None:
-    def context() -> Any:
-        basket = Basket(threading.Lock())
-        return {"baskets": [basket] if is_listed else {0: basket}}
-
-    await compare(
-        changing(framework, context, lambda it: setattr(it["baskets"][0], "card", "new")), new_turns
-    )
 
 
 class LazyBasket(Basket):
@@ -186,11 +143,6 @@ async def test_a_class_may_open_its_resource_at_the_first_use(framework: Any, ne
 
 def open_resource(basket: Basket) -> None:
     basket.resource = threading.Lock()
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing says that a later tool would open it")
-async def test_a_context_may_open_a_resource_at_its_first_use(turns: Turns) -> None:
-    assert (await approve_all(turns, changing(openai, Basket, open_resource)))["status"] == "completed"
 
 
 @both
@@ -320,14 +272,14 @@ async def test_a_hook_s_change_beside_a_guardrail_is_made_once(new_turns: Any) -
     assert programs[0].state() == expected == {"requests": 3, "screened": True}
 
 
-async def test_an_inner_agent_s_change_to_what_is_made_afresh_comes_back(new_turns: Any) -> None:
+async def test_an_inner_agent_s_change_comes_back(new_turns: Any) -> None:
     def make(world: World) -> Program:
         tools = [tool(world, "first", overwrite), tool(world, "second", repr)]
         inner = agents.Agent("inner", instructions="inner", model=openai.model_of(world), tools=tools)
         agent, script = then_refund(world, inner.as_tool("ask", "Asks."))
         script["main"][0] = [Call("ask", {"input": "?"})]
         script["inner"] = [[Call("first")], [Call("second")], ["Fine."]]
-        return program(agent, script, context=afresh)
+        return program(agent, script, context=alike)
 
     await compare(make, new_turns)
 
@@ -340,7 +292,7 @@ async def test_each_of_two_runs_gets_its_own_context_back(how: str, turns: Turns
         agent, script = then_refund(world, tool(world, "first", overwrite))
 
         async def answer(turn: Turn, name: str) -> str:
-            contexts[name] = afresh()
+            contexts[name] = alike()
             parts = openai_agents.run(agent, turn, name=name, context=contexts[name])
             return "".join([it async for it in parts if isinstance(it, str)])
 
@@ -361,16 +313,3 @@ async def test_each_of_two_runs_gets_its_own_context_back(how: str, turns: Turns
         2,
     )
     assert contexts == {name: {"id": "the tool's", "notes": ["first"]} for name in "ab"}
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the list may have another object there")
-async def test_an_object_from_a_list_that_differs_in_each_attempt_stays_one(turns: Turns) -> None:
-    def context() -> Any:
-        contexts.append({"all": [Customer(card=uuid.uuid4().hex)]})
-        return contexts[-1]
-
-    contexts: list[Any] = []
-    await approve_all(
-        turns, changing(openai, context, lambda it: it.update(chosen=it["all"][0]), edit_chosen)
-    )
-    assert contexts[-1]["all"][0].card.endswith("edited")

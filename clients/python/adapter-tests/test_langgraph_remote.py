@@ -17,6 +17,7 @@ import pytest
 from ag_ui import core
 from conftest import PATIENCE, answering, latest
 from graph_server import IMAGES
+from langchain_core.language_models import FakeListChatModel
 from pydantic import TypeAdapter
 from test_ag_ui import front_end
 from test_langgraph import ask
@@ -122,20 +123,12 @@ async def test_a_date_in_a_remote_graph_s_state_comes_back_as_from_ag_ui_s_own_c
         assert [(await ask(turns, it))["text"] for it in ("hi", "again")] == alone == ["date", "str"]
 
 
-SIGNLESS = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="no event tells it from any other agent"
-)
-
-
-@pytest.mark.parametrize("has_own_ids", [False, pytest.param(True, marks=SIGNLESS)])
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no event tells it from any other agent")
 async def test_a_graph_that_shows_no_sign_of_being_one_keeps_its_state_or_is_refused(
-    turns: Turns, server: str, has_own_ids: bool
+    turns: Turns, server: str
 ) -> None:
     async def agent(input: core.RunAgentInput) -> AsyncIterator[core.BaseEvent]:
         async for event in events_of(f"{server}/private/quiet", input):
-            if has_own_ids and isinstance(event, core.MessagesSnapshotEvent):
-                for message in event.messages:
-                    message.id = message.id.removeprefix("lc_")
             if not isinstance(event, core.StateSnapshotEvent):
                 yield event
 
@@ -243,3 +236,22 @@ async def test_parallel_interrupts_fail_with_their_cause(
         await turns.reply("c", turn["id"], True, name=name)
         await latest(turns, status="failed")
     assert "multiple pending interrupts" in caplog.text
+
+
+async def test_an_agent_without_a_graph_may_use_a_langchain_model(turns: Turns) -> None:
+    async def agent(input: core.RunAgentInput) -> AsyncIterator[core.BaseEvent]:
+        yield core.RunStartedEvent(thread_id=input.thread_id, run_id=input.run_id)
+        yield core.StepStartedEvent(step_name="answer")
+        reply = await FakeListChatModel(responses=["Hello."]).ainvoke("?")
+        assert reply.id
+        yield core.TextMessageChunkEvent(message_id=reply.id, role="assistant", delta=reply.text)
+        yield core.StepFinishedEvent(step_name="answer")
+        answer = core.AssistantMessage(id=reply.id, content=reply.text)
+        yield core.MessagesSnapshotEvent(messages=[*input.messages, answer])
+        yield core.RunFinishedEvent(thread_id=input.thread_id, run_id=input.run_id)
+
+    async with answering(turns, lambda turn: ag_ui.run(agent, turn, name="main")):
+        await turns.send("c", "?")
+        while not (turn := (await turns.read("c"))[-1])["ended_at"]:
+            await asyncio.sleep(0.05)
+    assert (turn["status"], turn["text"]) == ("completed", "Hello.")

@@ -3,16 +3,13 @@
 A stored step does not run, so without this a later tool would act on a context that the framework alone would
 never have given it (journal 4641).
 
-A change is made again if the handler makes its object afresh, or if its place has the value that the step
-found. So an object that turns share is never set back. No value tells the two kinds apart, so where that
-matters the handler is called once more, and the objects that both of its contexts have are shared
-(journal 4960).
+A change is made again only if its place has the value that the step found. So an object that turns share is
+never set back (journal 5135).
 """
 
 from __future__ import annotations
 
 import contextlib
-import functools
 import json
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator
@@ -24,68 +21,18 @@ from ._differences import Json, Snapshot, digest_of
 from ._objects import ABSENT, COLLECTIONS, Path
 
 
-class _Earlier:
-    """The context that the handler gave a run before."""
-
-    def __init__(self, context: Any) -> None:
-        self._context = context
-
-    @functools.cached_property
-    def objects(self) -> dict[int, Any]:
-        return {id(it): it for _, it in _objects.places(self._context)}
-
-
 class Changes:
-    """`outer` are those of the run that this one is inside of."""
-
-    def __init__(self, turn: Turn, context: Any, outer: Changes | None = None) -> None:
+    def __init__(self, turn: Turn, context: Any) -> None:
         self._turn, self._context = turn, context
-        self._application = turn._attempt.application if turn._attempt else ""
-        outer = outer if outer and outer._context is context else None
-        # The outermost run that has this context.
-        self._run: str | None = outer._run if outer else None
-        self._earlier: _Earlier | None = outer._earlier if outer else None
         # For each path, the `order` of the latest step whose change the context has.
         self._applied: dict[str, int] = {}
-
-    async def prepare(self, run: str, *resumed: str) -> None:
-        """Call it before a run begins. It does not return if the handler has to be called once more."""
-        self._run = run
-        if (attempt := self._turn._attempt) is None:
-            return
-        self._earlier = attempt.contexts.get(run)
-        if self._earlier is None:
-            attempt.contexts[run] = own = _Earlier(self._context)
-            if self._is_in_doubt(it for it in stored_results(self._turn) if it.get("run") in (run, *resumed)):
-                # The handler may take its context apart as it cleans up.
-                _ = own.objects
-                await self._turn._call_again(run)
-        attempt.release(run)
-
-    def _is_in_doubt(self, results: Iterable[Json]) -> bool:
-        """Whether a place has neither the value that the first step found, nor what the last one left."""
-        first: dict[tuple[str, ...], Json] = {}
-        last: dict[tuple[str, ...], Json] = {}
-        for result in _in_order(results):
-            for change in result["changes"]:
-                keys = tuple(map(json.dumps, change["path"]))
-                # A place inside a value that a step has set is the attempt's own.
-                if not any(keys[:length] in first for length in range(len(keys))):
-                    last[keys] = change
-                    first.setdefault(keys, change)
-        for keys, change in first.items():
-            with contextlib.suppress(_values.Unstorable):
-                *owners, current = _objects.along(self._context, _decoded(change["path"]))
-                if not (_is_as_found(owners, current, change) or _is_result(current, last[keys])):
-                    return True
-        return False
 
     def watch(self) -> Callable[[], Json]:
         """Call it when a step begins, and its result when that ends. That gives fields for the step's result.
 
         They have `lost` if a change can't be stored.
         """
-        before = Snapshot(self._context, self._application)
+        before = Snapshot(self._context)
 
         def end() -> Json:
             # Steps that run side by side are stored in the order of their ends.
@@ -93,7 +40,7 @@ class Changes:
             changes = before.changes()
             self._applied |= {json.dumps(it["path"]): order for it in changes}
             lost = {"lost": True} if any("lost" in it for it in changes) else {}
-            return {"changes": changes, "order": order, "run": self._run} | lost if changes else {}
+            return {"changes": changes, "order": order} | lost if changes else {}
 
         return end
 
@@ -115,13 +62,8 @@ class Changes:
         path = _decoded(change["path"])
         *owners, current = _objects.along(self._context, path)
         if not (is_own or _is_as_found(owners, current, change)):
-            changed = (
-                owners
-                if "rebinds" in change
-                else [*owners, current, *(current if type(current) is tuple else ())]
-            )
-            if self._earlier is None or self._shares(changed):
-                return False
+            # The step found another value. Turns may share this one, which then has their changes.
+            return False
         if not _has_place(owners):
             raise _values.Unstorable(f"the run's context has no place for a stored change of {path}")
         if "lost" in change:
@@ -132,23 +74,11 @@ class Changes:
             type(value) is not deque or current.maxlen == value.maxlen
         )
         if is_alike and type(value) in COLLECTIONS and "rebinds" not in change:
-            self._keep_elements(current, value, change.get("kept", []))
+            _keep_elements(current, value, change.get("kept", []))
             _objects.refill(current, value)
         else:
             _objects.put(self._context, path, value)
         return True
-
-    def _shares(self, objects: Iterable[Any]) -> bool:
-        return self._earlier is not None and any(id(it) in self._earlier.objects for it in objects)
-
-    def _keep_elements(self, current: Any, copies: Any, kept: list[int | None]) -> None:
-        """No copy takes the place of an object that has its data already, or that turns share."""
-        if kept and (kept[0], len(kept) - 1) == (len(current), len(copies)):
-            for index, former in enumerate(kept[1:]):
-                if former is not None:
-                    element = current[max(former, ~former)]
-                    if self._shares([element]) or (former >= 0 and _is_equal(element, copies[index])):
-                        copies[index] = element
 
     def _link(self, path: Path, source: Path) -> None:
         copy, (*owners, original) = (
@@ -205,12 +135,12 @@ def _is_as_found(owners: list[Any], current: Any, change: Json) -> bool:
     return _has_place(owners) and change.get("before") == digest_of(current)
 
 
-def _is_result(current: Any, change: Json) -> bool:
-    if "lost" in change or "value" not in change or current is ABSENT:
-        return current is ABSENT and not change.keys() & {"lost", "value"}
-    with contextlib.suppress(_values.Unstorable):
-        return "links" not in change and json.dumps(_values.encode(current)) == json.dumps(change["value"])
-    return False
+def _keep_elements(current: Any, copies: Any, kept: list[int | None]) -> None:
+    """No copy takes the place of an object that has its data already."""
+    if kept and (kept[0], len(kept) - 1) == (len(current), len(copies)):
+        for index, former in enumerate(kept[1:]):
+            if former is not None and _is_equal(current[former], copies[index]):
+                copies[index] = current[former]
 
 
 def _is_equal(one: Any, other: Any) -> bool:

@@ -3,13 +3,12 @@
 A change has a `path`, and a `value` unless that was deleted, or else says why it is `lost`. `before` is a
 digest of what was there. It `rebinds` unless the same collection has been changed. Each of its `links` has a
 path inside the value, and another path that leads to the same object. A list's `kept` has its former length,
-and then each object's former index, which is inverted if another object has been put inside it.
+and then each object's former index, or null if it is new or another object has been put inside it.
 """
 
 from __future__ import annotations
 
 import contextlib
-import dataclasses
 import itertools
 import json
 from collections import deque
@@ -33,8 +32,6 @@ class _Node:
     # A dict's or an object's members, of which an atom is its own node. Any other value has a digest.
     members: dict[Any, Any] | None
     digest: str | None
-    # Whether it is an ordinary object of the application's that holds a resource, such as a lock.
-    is_holder: bool = False
     # A list's own elements, and all objects in a collection. Equal ones may have taken their places.
     elements: tuple[Any, ...] = ()
     objects: tuple[Any, ...] = ()
@@ -45,20 +42,17 @@ class _Pair:
     before: _Node
     after: _Node
     path: Path
-    # The objects along the path, and the id of the outermost holder among them.
+    # The objects along the path.
     owners: list[Any] = field(default_factory=list)
-    holder: int | None = None
 
 
 class Snapshot:
-    """Reads each object once, however many others refer to it. `application` is the handler's package."""
+    """Reads each object once, however many others refer to it."""
 
-    def __init__(self, context: Any, application: str) -> None:
-        self._context, self._application = context, application
+    def __init__(self, context: Any) -> None:
+        self._context = context
         self._made: dict[int, _Node] = {}
         self._due: list[dict[Any, Any]] = []
-        # The holders inside collections, whose digests have only their identities.
-        self._listed: dict[int, _Node] = {}
         self._root = self._node_of(context)
         while self._due:
             members = self._due.pop()
@@ -66,36 +60,25 @@ class Snapshot:
 
     def _node_of(self, value: Any) -> _Node:
         if id(value) not in self._made:
-            members, resources, seen = _objects.members_of(value), list[Any](), dict[int, Any]()
+            members, seen = _objects.members_of(value), dict[int, Any]()
             is_data = members is not None and (
                 value is self._context or isinstance(value, dict) or _values.is_record(value)
             )
-            tree = None if is_data else _values.fingerprint(value, resources.append, seen)
-            if members is not None and (tree is None or tree[0] == "object" or self._is_ours(value)):
+            tree = None if is_data else _values.fingerprint(value, seen)
+            if members is not None and (tree is None or tree[0] == "object"):
                 # Another thread may be changing the original.
                 self._due.append(dict(members))
-                self._made[id(value)] = _Node(value, self._due[-1], None, bool(tree and tree[0] != "object"))
+                self._made[id(value)] = _Node(value, self._due[-1], None)
             else:
                 elements = tuple(value) if isinstance(value, list | deque) else ()
                 objects = tuple(it for _, it in seen.values() if not isinstance(it, tuple | frozenset))
-                self._made[id(value)] = _Node(value, None, digest(json.dumps(tree)), False, elements, objects)
-                nodes = (self._node_of(it) for it in resources if self._is_ours(it))
-                self._listed |= {id(it.value): it for it in nodes if it.is_holder}
+                self._made[id(value)] = _Node(value, None, digest(json.dumps(tree)), elements, objects)
         return self._made[id(value)]
-
-    def _is_ours(self, value: Any) -> bool:
-        is_object = _values.attributes_of(value) is not None
-        return is_object and not _objects.is_of_library(type(value), self._application)
 
     def changes(self) -> list[Json]:
         """Those since this snapshot was made."""
-        last = Snapshot(self._context, self._application)
-        pairs = [*_differing(_Pair(self._root, last._root, []))]
-        for key in self._listed.keys() & last._listed.keys():
-            if any(_differing(pair := _Pair(self._listed[key], last._listed[key], []))):
-                paths = (path for path, it in _objects.places(self._context, last._enters) if id(it) == key)
-                if path := next(paths, None):
-                    pairs += _differing(dataclasses.replace(pair, path=path))
+        last = Snapshot(self._context)
+        pairs = _differing(_Pair(self._root, last._root, []))
         changes = _without_resources([(it, _change(it)) for it in pairs])
         last._link([(pair, it) for pair, it in changes if "value" in it])
         return _within_limit([it for _, it in changes])
@@ -159,20 +142,16 @@ def _differing(first: _Pair) -> Iterator[_Pair]:
             if before.digest != after.digest or after.digest is None or not has_same_objects:
                 yield pair
         else:
-            holder = pair.holder or (id(after.value) if before.is_holder else None)
             for key in before.members | after.members:
                 values = before.members.get(key, ABSENT), after.members.get(key, ABSENT)
                 if values[0] is not values[1]:
                     old, new = (it if type(it) is _Node else _Node(it, None, digest_of(it)) for it in values)
-                    due.append(_Pair(old, new, [*pair.path, key], [*pair.owners, after.value], holder))
+                    due.append(_Pair(old, new, [*pair.path, key], [*pair.owners, after.value]))
 
 
 def _change(pair: _Pair) -> Json:
     before, after = pair.before, pair.after
-    change: Json = {"path": []}
-    # A holder that turns share, such as a pool, may have the same count by chance, and must not be set.
-    if pair.holder is None:
-        change["before"] = before.digest or digest_of(before.value)
+    change: Json = {"path": [], "before": before.digest or digest_of(before.value)}
     if before.value is not after.value:
         change["rebinds"] = True
     elif any(type(it) not in ATOMS for it in before.elements):
@@ -190,11 +169,11 @@ def _former_indexes(before: _Node, after: _Node) -> Iterator[int | None]:
     for element in after.elements:
         at = indexes.get(id(element))
         has_news = at is not None and any(id(it) not in earlier for _, it in _objects.places(element))
-        yield ~at if at is not None and has_news else at
+        yield None if has_news else at
 
 
 def _without_resources(changes: list[tuple[_Pair, Json]]) -> list[tuple[_Pair, Json]]:
-    """Leaves out what an object opens again by itself, and a holder's changes if none of them is data."""
+    """Leaves out what an object opens again by itself."""
     opened = {
         (*pair.path[:-1], name)
         for pair, change in changes
@@ -203,9 +182,7 @@ def _without_resources(changes: list[tuple[_Pair, Json]]) -> list[tuple[_Pair, J
     }
     changes = [(pair, it) for pair, it in changes if tuple(pair.path) not in opened]
     # An equal collection of the same resources has taken another's place.
-    changes = [(pair, it) for pair, it in changes if "lost" not in it or not _has_same_data(pair)]
-    with_data = {None, *(pair.holder for pair, it in changes if "lost" not in it)}
-    return [(pair, it) for pair, it in changes if pair.holder in with_data]
+    return [(pair, it) for pair, it in changes if "lost" not in it or not _has_same_data(pair)]
 
 
 def _has_same_data(pair: _Pair) -> bool:

@@ -8,15 +8,7 @@ from __future__ import annotations
 
 from typing import Any
 
-from ag_ui.core import (
-    BaseEvent,
-    MessagesSnapshotEvent,
-    RawEvent,
-    RunFinishedEvent,
-    RunStartedEvent,
-    StateSnapshotEvent,
-    StepStartedEvent,
-)
+from ag_ui.core import BaseEvent, RawEvent, RunFinishedEvent, RunStartedEvent, StateSnapshotEvent
 
 from ._ag_ui_state import MESSAGES, Json
 
@@ -35,8 +27,7 @@ class RemoteGraph:
         self._thread: str = request["threadId"]
         self._resumes, self._given, self._earlier = bool(request["resume"]), set(state), earlier
         # A wrapper's own thread may be the same in each turn, and then forgets nothing.
-        self._has_own_thread = self._has_raw_events = self._has_steps = False
-        self._given_messages = {it["id"] for it in request["messages"]}
+        self._has_own_thread = self._has_raw_events = False
         # What only this thread has.
         self._private: set[str] = set(earlier.get("private", ()))
         # The keys that the graph's nodes have written, and those of the latest snapshot.
@@ -59,12 +50,6 @@ class RemoteGraph:
             case StateSnapshotEvent(snapshot=dict(state)):
                 self._reported = set(state)
                 if is_graph_state(state) and not (self._has_raw_events or self._resumes):
-                    self._forgets({_UNKNOWN})
-            case StepStartedEvent():
-                self._has_steps = True
-            case MessagesSnapshotEvent() if self._has_steps and not (self._has_raw_events or self._resumes):
-                # LangChain's ids begin so. A graph's nodes are steps, and its adapter ends with all messages.
-                if any(it.id.startswith("lc_") for it in event.messages if it.id not in self._given_messages):
                     self._forgets({_UNKNOWN})
             case RawEvent(event={"metadata": {"langgraph_checkpoint_ns": str(path)}} as raw):
                 self._has_raw_events = True

@@ -9,8 +9,6 @@ import dis
 import functools
 import inspect
 import itertools
-import pathlib
-import sys
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator
 from typing import Any
@@ -48,7 +46,7 @@ def along(context: Any, path: Path) -> list[Any]:
     return found
 
 
-def places(root: Any, enters: Callable[[Any], bool] = lambda _: True) -> Iterator[tuple[Path, Any]]:
+def places(root: Any) -> Iterator[tuple[Path, Any]]:
     """Each reference to a mutable object, the nearest first. It looks into an object only once."""
     due: deque[tuple[Path, Any]] = deque([([], root)])
     seen: dict[int, Any] = {}
@@ -56,7 +54,7 @@ def places(root: Any, enters: Callable[[Any], bool] = lambda _: True) -> Iterato
         path, value = due.popleft()
         if is_mutable(value):
             yield path, value
-        if id(value) not in seen and enters(value):
+        if id(value) not in seen:
             seen[id(value)] = value
             due += (([*path, key], it) for key, it in children_of(value).items() if type(it) not in ATOMS)
 
@@ -108,19 +106,6 @@ def keep(context: Any, path: Path) -> Callable[[], None]:
 
 def _content_of(value: Any) -> list[Any] | dict[Any, Any]:
     return [*value] if isinstance(value, COLLECTIONS) else children_of(value)
-
-
-def is_of_library(kind: type, application: str) -> bool:
-    """Whether the class or a base is from an installed package other than the application's own."""
-    packages = {it.__module__.partition(".")[0] for it in kind.__mro__} - {application}
-    return any(map(_is_installed, packages.difference(sys.stdlib_module_names)))
-
-
-@functools.cache
-def _is_installed(package: str) -> bool:
-    module = sys.modules.get(package)
-    homes = getattr(module, "__path__", None) or filter(None, [getattr(module, "__file__", None)])
-    return package == "runnel" or any(any(pathlib.Path(it).parent.glob("*.dist-info")) for it in homes)
 
 
 def opened_with(owner: Any, name: Any) -> set[str]:

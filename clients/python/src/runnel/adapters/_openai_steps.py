@@ -68,8 +68,7 @@ class Steps:
     """Makes stand-ins for the SDK's objects in one run. The names of their steps have `prefix`."""
 
     def __init__(self, turn: Turn, prefix: str, context: Any, outer: Steps | None = None) -> None:
-        self._turn, self._prefix = turn, prefix
-        self._changes: Changes = Changes(turn, context, outer._changes if outer else None)
+        self._turn, self._prefix, self._changes = turn, prefix, Changes(turn, context)
         self.hook_calls = HookCalls(turn, prefix, self._changes)
         self._context = context
         # The steps that were stored before this run began.
@@ -98,9 +97,6 @@ class Steps:
         self.is_output_edited = False
         # What a tool has raised to end the attempt.
         self.ending: Exception | None = None
-
-    async def prepare(self) -> None:
-        await self._changes.prepare(self._prefix)
 
     @property
     def is_output_in_doubt(self) -> bool:

@@ -97,7 +97,7 @@ class Steps(AbstractCapability[Any]):
         self._stored_steps = set(turn.steps)
         self._has_asked = False
         self._calls: Counter[str] = Counter()
-        self._changes: Changes = Changes(turn, None)
+        self._changes = Changes(turn, None)
         # Whether a validator or a hook may reject or rewrite a response.
         self.has_judges = False
         # Whether a replay would run a tool again.
@@ -120,10 +120,7 @@ class Steps(AbstractCapability[Any]):
             ctx.root_capability.apply(capabilities.append)
         judges = (it for it in capabilities if not isinstance(it, Steps) and _is_judge(it))
         self.has_judges = bool(getattr(ctx.agent, "_output_validators", None) or any(judges))
-        outer = self._outer.steps._changes if self._outer else None
-        self.deps, self._changes = ctx.deps, Changes(self._turn, ctx.deps, outer)
-        if self._outer is None:
-            await self._changes.prepare(*map(_prefix_of, (self._name, *self._earlier)))
+        self.deps, self._changes = ctx.deps, Changes(self._turn, ctx.deps)
         if prefixes := tuple(f"tool-{_prefix_of(it)}" for it in self._earlier):
             self._changes.restore(it for name, it in self._turn.steps.items() if name.startswith(prefixes))
         with self._calling(self._name):

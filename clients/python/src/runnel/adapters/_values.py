@@ -55,20 +55,13 @@ def encode(value: Any) -> Tree:
         raise Unstorable(str(error)) from None
 
 
-def fingerprint(
-    value: Any, on_resource: Callable[[Any], object] = id, seen: dict[int, Any] | None = None
-) -> Tree:
+def fingerprint(value: Any, seen: dict[int, Any] | None = None) -> Tree:
     """Differs once the value has changed. A resource, such as a connection, counts by its identity.
 
     `seen` gets the value's objects, each after its number.
     """
-
-    def resource(it: Any) -> Tree:
-        on_resource(it)
-        return ["resource", id(it)]
-
     try:
-        return _tree(value, (), _name, resource, {} if seen is None else seen)
+        return _tree(value, (), _name, lambda it: ["resource", id(it)], {} if seen is None else seen)
     except RuntimeError:
         return ["resource", id(value)]
 

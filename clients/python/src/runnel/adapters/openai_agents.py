@@ -56,7 +56,6 @@ async def run(
     context = turn if context is None else context
     with Run(turn, "model", name) as own:
         steps = Steps(turn, own.prefix, context)
-        await steps.prepare()
         hooks = None if hooks is None else steps.hook_calls.wrap(hooks)
         agent, config = steps.agent(agent), steps.config(run_config or RunConfig())
         answer, results = Answer(agent, config, steps, own.messages), EarlyResults(hooks)

@@ -6,7 +6,6 @@ import asyncio
 import contextvars
 import inspect
 import logging
-import sys
 import time
 from collections.abc import AsyncIterator, Awaitable, Callable
 from dataclasses import dataclass, field
@@ -15,8 +14,6 @@ from typing import Any
 
 from .. import _limits as limits
 from .. import _records as records
-from .._errors import Refused
-from ..wire.codes import Code
 from . import _tracing as tracing
 from ._link import Link, encode
 from ._states import Part, TurnState, decode, with_parts
@@ -25,8 +22,6 @@ log = logging.getLogger("runnel")
 
 DEFAULT_WAIT = timedelta(days=7)
 _QUIET_ROUNDS = 32
-# A step's name that begins so has an attempt hold its chunks back until the run whose name follows.
-_HOLD = "runnel-hold-{}-"
 # The ends of the steps that the running code is inside of.
 _enclosing_steps: contextvars.ContextVar[tuple[asyncio.Event, ...]] = contextvars.ContextVar(
     "steps", default=()
@@ -107,8 +102,6 @@ class Turn:
     _runs: dict[str, Any] = field(default_factory=dict, init=False, repr=False)
     # The waits that it has begun, each with the ends of the steps that it is inside of.
     _waits: dict[str, tuple[asyncio.Event, ...]] = field(default_factory=dict, init=False, repr=False)
-    # Whether the attempt has gone on with another call of the handler.
-    _is_over: bool = field(default=False, init=False, repr=False)
 
     def resume(self) -> str:
         """Keeps the answer so far, and returns its text. Call it before any `yield`."""
@@ -178,43 +171,23 @@ class Turn:
             note = {"wait": {"wait": {"name": name, "prompt": prompt}, "until": _due_of(timeout)}}
             if self._attempt is None:
                 raise LookupError(f"this turn was made without a reply named {name!r}")
-            await self._await_other_steps()
-            if not self._is_over:
-                self._attempt.release()
+            for own in _enclosing_steps.get():
+                own.set()
+            # Code beside the wait needs a round of the event loop for each task on the way to its next step.
+            quiet_rounds = 0
+            while quiet_rounds < _QUIET_ROUNDS:
+                await asyncio.sleep(0)
+                quiet_rounds = quiet_rounds + 1 if all(map(asyncio.Event.is_set, self._begun.values())) else 0
+                await self._await_steps()
             await self._ask(note)
             await asyncio.Event().wait()
         return self.replies[name]
 
-    async def _call_again(self, run: str) -> None:
-        """Cancels the handler before an adapter's run, and calls it again in this process. It never returns.
-
-        Chunks can't be taken back within an attempt. If there have been any, the next attempt begins at once,
-        and holds its chunks back until it has passed this place.
-        """
-        if (attempt := self._attempt) and not self._is_over:
-            attempt.hold(run)
-            if not attempt.can_repeat:
-                await self.step(_HOLD.format(self.attempt + 1) + run, lambda: None)
-            await self._await_other_steps()
-            if not self._is_over:
-                self._is_over = True
-                attempt.task.cancel()
-        await asyncio.Event().wait()
-
-    async def _await_other_steps(self) -> None:
-        for own in _enclosing_steps.get():
-            own.set()
-        # Code beside the caller needs a round of the event loop for each task on the way to its next step.
-        quiet_rounds = 0
-        while quiet_rounds < _QUIET_ROUNDS:
-            await asyncio.sleep(0)
-            quiet_rounds = quiet_rounds + 1 if all(map(asyncio.Event.is_set, self._begun.values())) else 0
-            while running := [ended for ended in self._begun.values() if not ended.is_set()]:
-                await running[0].wait()
+    async def _await_steps(self) -> None:
+        while running := [ended for ended in self._begun.values() if not ended.is_set()]:
+            await running[0].wait()
 
     def _ask(self, note: object) -> Awaitable[None]:
-        if self._is_over:
-            raise Refused(Code.HOLD_LOST, "this call of the turn's handler has ended")
         return self._attempt.note(note) if self._attempt else asyncio.sleep(0)
 
 
@@ -229,14 +202,6 @@ class Attempt:
         self._is_cancelled = False
         # The latest chunk that has text.
         self.last_text: str | Part | None = None
-        # The handler's package, and the context that each run of an agent was first given.
-        self.application = str(getattr(handler, "__module__", "")).partition(".")[0]
-        self.contexts: dict[str, Any] = {}
-        # Whether the handler can be called again without readers noticing.
-        self.can_repeat = False
-        # The runs that chunks are held back for, and those chunks.
-        self._awaited_runs: set[str] = set()
-        self._held: list[bytes] = []
         link.engine.attempts[number] = self
         self.task = link.engine.loop.create_task(self._run(handler, described))
         # Not in the task, which may be cancelled before it starts.
@@ -258,46 +223,11 @@ class Attempt:
         # An eager task would otherwise run the handler in the middle of a batch of events.
         await asyncio.sleep(0)
         turn = self._turn_of(decode(described))
+        del described
         self.task.set_name(f"turn of {turn.conversation}")
-        self.can_repeat, described = (True, described) if turn.steps else (False, "")
-        hold = _HOLD.format(turn.attempt)
-        self._awaited_runs = {it.removeprefix(hold) for it in turn.steps if it.startswith(hold)}
-        while True:
-            try:
-                ending = await self._call(handler, turn)
-            except asyncio.CancelledError:
-                if self._is_cancelled or not turn._is_over:
-                    raise
-            if self._is_cancelled or not turn._is_over:
-                self.release()
-                return ending
-            if not self.can_repeat:
-                return {"status": "postponed", "until": _due_of(0)}
-            if sys.version_info >= (3, 11):
-                self.task.uncancel()
-            earlier, turn = turn, self._turn_of(decode(described))
-            turn.steps, turn._storing = earlier.steps | turn.steps, dict(earlier._storing)
-            self._held, self.last_text = [], None
-
-    def hold(self, run: str) -> None:
-        self._awaited_runs.add(run)
-
-    def release(self, run: str | None = None) -> None:
-        """Holds no more chunks back for this run, or by default for any."""
-        self._awaited_runs -= self._awaited_runs if run is None else {run}
-        if not self._awaited_runs:
-            held, self._held = self._held, []
-            for chunk in held:
-                self._send(chunk)
-
-    def _send(self, chunk: bytes) -> None:
-        is_urgent, self.is_idle, self.can_repeat = self.is_idle, False, False
-        self._link.engine.queue(records.chunk(self._number, chunk), is_urgent)
-
-    async def _call(self, handler: Handler, turn: Turn) -> dict[str, object] | None:
         try:
             with tracing.continuing(turn.headers):
-                await self._pass_on(turn, handler(turn))
+                await self._pass_on(handler(turn))
             return {"status": "completed"}
         except Postpone as postponement:
             return {"status": "postponed", "until": postponement._due}
@@ -309,17 +239,16 @@ class Attempt:
             log.exception("the handler of the conversation %r failed", turn.conversation)
             return None
 
-    async def _pass_on(self, turn: Turn, chunks: AsyncIterator[str | Part]) -> None:
+    async def _pass_on(self, chunks: AsyncIterator[str | Part]) -> None:
+        engine, number = self._link.engine, self._number
         try:
             async for chunk in chunks:
-                if self._is_cancelled or turn._is_over:
+                if self._is_cancelled:
                     return
                 if not isinstance(chunk, dict) or "text" in chunk:
                     self.last_text = chunk
-                if self._awaited_runs:
-                    self._held.append(encode(chunk))
-                else:
-                    self._send(encode(chunk))
+                is_urgent, self.is_idle = self.is_idle, False
+                engine.queue(records.chunk(number, encode(chunk)), is_urgent)
         finally:
             if close := getattr(chunks, "aclose", None):
                 await close()
