@@ -454,7 +454,7 @@ When you add an entry, add one line for it to the list where it belongs.
 - [4731](4731-an-effect-apart-from-its-outcome.md) With a transform, the AI SDK's adapter stores a call's effect apart from its outcome.
 - [4890](4890-fixes-and-the-faults-of-fixes.md) The open bugs, what was fixed since `38686322`, the faults that the fixes had, and what they cost.
 - [4903](4903-the-nightly-cases-after-the-fixes.md) What the nightly cases showed after the fixes, and a list of their own for those of open bugs.
-- [4960](4960-which-objects-turns-share.md) A handler is called twice to learn which of its context's objects turns share.
+- [4960](4960-which-objects-turns-share.md) A handler is called twice to learn which of its context's objects turns share. That was undone.
 - [4964](4964-three-proofs-tried-again.md) The proofs about a remote graph and a copied skip, tried again.
 - [5110](5110-trying-to-break-spacing-steal-and-timers.md) An independent test found that shared steal moves leaders, and that writers wait longer than is promised.
 - [5030](5030-the-bad-seconds-of-three-nodes.md) The bad seconds of three nodes are the host's, new memory's and merges'. The table before and after.
@@ -465,3 +465,4 @@ When you add an entry, add one line for it to the list where it belongs.
 - [5102](5102-a-node-with-steal-leads-nothing.md) A node whose host takes a quarter of its cores leads nothing.
 - [5103](5103-where-a-failover-s-time-goes.md) Where a failover's time goes on forty machines. Reattaching busy holds unasked gains nothing.
 - [5060](5060-a-client-that-sends-through-a-few-near-nodes.md) A client that sends through a few near nodes gains no more than spaced writes, and is not kept.
+- [5135](5135-three-guesses-undone.md) Three guesses about contexts and graphs are undone, since they broke more than they fixed.

@@ -1021,3 +1021,5 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [5120](5120-a-test-of-late-messages-and-watches.md) A test of late messages and of where a watch begins.
 - [5150](5150-the-refusal-of-late-messages-is-undone.md) The refusal of late messages refused plain sends, and is undone.
 - [5155](5155-a-watch-must-not-hold-up-writes.md) A watch held up its client's writes, so its fix was undone.
+- [5130](5130-a-context-came-back-too-eagerly.md) A context came back too eagerly.
+- [5136](5136-an-edited-object-is-not-replaced.md) An object that a tool has edited and replaced is not replaced in a replay.
