@@ -117,7 +117,7 @@ impl World {
             let bystanders = Vec::from_iter(self.node_ids().into_iter().filter(|node| !nodes.contains(node)));
             // An excuse that was only pledged binds the node too, once it has started again with a new index.
             // The faults must allow that, or a node that waits needlessly would excuse itself.
-            let mut is_stranded = |node, may_be_bound| {
+            let is_stranded = |node, may_be_bound| {
                 is_behind
                     && may_be_bound
                     && self.lacks_witnesses_without(node, [good, absent])
