@@ -129,7 +129,7 @@ impl Poller {
             self.to_write.sort_unstable();
             self.to_write.dedup();
         }
-        if is_over && !self.is_write_due && self.begins_slot(network) {
+        if is_over && !self.is_write_due && std::mem::take(&mut self.has_slot_begun) {
             let halfway = self.pass_began_at + self.pass_began_at.elapsed() / 2;
             for (made_at, bytes) in self.unwritten.extract_if(.., |(made_at, _)| *made_at <= halfway) {
                 self.stages.record(Stage::Output, halfway - made_at, bytes);

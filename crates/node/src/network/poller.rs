@@ -88,6 +88,8 @@ pub struct Poller {
     pub(super) has_large_write: bool,
     /// The clients' interval has ended, and some of them have yet to be written to.
     pub(super) is_write_due: bool,
+    /// The same for a slot of spaced writes, or for any interval if there are none.
+    pub(super) has_slot_begun: bool,
     pub(super) for_control: ForControl,
     /// When each piece of the staged output was made, and its size.
     pub(super) unwritten: Vec<(Instant, usize)>,
@@ -132,6 +134,7 @@ impl Poller {
             to_write: Vec::new(),
             has_large_write: false,
             is_write_due: false,
+            has_slot_begun: false,
             for_control: ForControl::default(),
             unwritten: Vec::new(),
             stages: Stages::default(),
@@ -202,7 +205,7 @@ impl Poller {
         self.read_nodes(network, broker);
         self.read_clients(network, log, broker, || false);
         // Other workers may have left some output behind.
-        self.is_write_due = true;
+        (self.is_write_due, self.has_slot_begun) = (true, true);
         self.write_to_clients(network, broker, || false);
     }
 
@@ -285,6 +288,7 @@ impl Poller {
         self.clients_due_at = self.clock.next_multiple_of(self.client_interval);
         self.previous_pass_began_at = std::mem::replace(&mut self.pass_began_at, now);
         self.is_write_due = true;
+        self.has_slot_begun |= self.begins_slot(network);
         if network.spaces_writes() {
             self.sort_writes_by_host(network);
         }
