@@ -8,7 +8,7 @@ It is that of [4020](4020-where-the-time-goes-on-forty-machines.md): 40 nodes in
 The release builds of `ef66f094` and `38686322` took turns on the same machines, each with its own generator, for 150 s of `tokens-fleet` with `light.tick=2ms`.
 
 - At second 30 a zone was cut off and lost its unsynced writes. It was started again at 50.
-- From second 86, a fault of 4 to 6 s came every 8 s, in turn on three nodes that share shards: a pause, a disk capped at 10 MiB/s, a cut outwards, a loss of power, a cut, a capped disk, a cut inwards and a pause.
+- From second 86, a fault of 4 to 6 s came every 8 s, in turn on one node of each zone: a pause, a disk capped at 10 MiB/s, a cut outwards, a loss of power, a cut, a capped disk, a cut inwards and a pause.
 - Each machine of the load also sent 200 bare echoes a second to the nodes.
 
 The [reports](../bench/results/machines/fleet) are `spacing-*`. Their stage `output` is too long for the new build, by a mistake in its timer that has been mended.
@@ -36,7 +36,7 @@ The [reports](../bench/results/machines/fleet) are `spacing-*`. Their stage `out
 | Its p99; its worst window | 41, 52; 28, 33; 31, 34 | **28, 31; 20, 20; 26, 32** | A second's p99 of 25 |
 | The echo's p99 beside it, with 0.2 to 0.3 cores stolen | 23; 12; 20 | 22; 11; 14 | |
 
-No run had a wrong answer or lost a message. **The 5.8 s** were of two shards at the last pause. In that run the machines' tunnels to the node of the cut before it did not come back for 15 machines until two minutes later, as their own status said.
+No run had a wrong answer or lost a message. **The 5.8 s** were of two shards at the last pause. In that run the machines' tunnels to the node of the cut before it were still down for 16 machines over a minute later, as their own status said.
 Four parts of the load therefore ended with "the cluster is not whole". I infer that the two shards had lost two replicas, but did not record their lags. Up to that pause, the longest wait was 0.9 s.
 The old build's 6.3 s did not come again in this series, so its cause is still an inference. Nothing was aimed at `tidewell`, and its gain may be the hosts'.
 
