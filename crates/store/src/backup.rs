@@ -1,6 +1,6 @@
 //! Answers a backup's [queries](runnel_model::backup) from one checkpoint.
 //!
-//! A transfer may leave out what dies while it runs, because the receiver gets the later log too. A backup does not. So a
+//! A backup must not leave out what dies while it runs. So a
 //! running store keeps the checkpoint's view of the index, and neither reclaims nor erases the segments that it lists.
 //! Segments that are written later are reclaimed as usual.
 

@@ -13,6 +13,7 @@ use crate::options::Options;
 use crate::repair::Suspects;
 use crate::segments::Segments;
 use crate::spares::Spares;
+use crate::transfer::Leftovers;
 
 /// Each part guards its own state.
 pub struct Parts {
@@ -20,6 +21,7 @@ pub struct Parts {
     pub disk: Arc<dyn Disk>,
     pub ledger: Arc<Ledger>,
     pub segments: Segments,
+    pub leftovers: Leftovers,
     pub spares: Spares,
     pub throughput: Arc<Throughput>,
     pub suspects: Suspects,

@@ -526,6 +526,24 @@ impl<'a> Finder<'a> {
         }
     }
 
+    /// Finds a message that has died since the checkpoint of `index`, if [its file is left](crate::transfer::Leftovers).
+    pub fn find_as_it_lay(
+        &mut self,
+        parts: &Parts,
+        index: &dyn Snapshot,
+        at: Position,
+    ) -> Result<Option<Verified>, Fault> {
+        let location = match moved_to(index, self.home(at), at)? {
+            None => self.first_written(index, at)?,
+            moved => moved,
+        };
+        // The index drops a dead message's moved entry, whether or not its segment is still there.
+        let bytes =
+            location.and_then(|it| parts.segments.read_quietly(it).or_else(|| parts.leftovers.read(it)));
+        let found = bytes.and_then(Verified::intact).filter(|found| found.stored().matches(self.key));
+        found.map(|found| self.open(parts, found, at)).transpose()
+    }
+
     fn home(&self, at: Position) -> SpaceId {
         self.catalog.home(self.space, at.life)
     }

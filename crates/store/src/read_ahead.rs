@@ -148,6 +148,11 @@ impl SpanRead {
 }
 
 impl SpanBytes {
+    /// Reads the span from [a file that is kept for exports](crate::transfer::Leftovers) if its segment has gone.
+    pub fn or_left_over(self, parts: &Parts) -> SpanBytes {
+        SpanBytes { bytes: self.bytes.or_else(|| parts.leftovers.read(self.span.location)), ..self }
+    }
+
     /// The unchecked bytes at the next of its places.
     pub fn take(&mut self, place: Location) -> Option<Vec<u8>> {
         self.span.places -= 1;

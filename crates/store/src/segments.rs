@@ -117,6 +117,12 @@ impl Segments {
         state.lengths.remove(&segment).filter(|_| is_sound)
     }
 
+    /// A segment's length, unless it is damaged.
+    pub fn sound_length(&self, segment: SegmentId) -> Option<u32> {
+        let state = self.state.lock();
+        state.lengths.get(&segment).copied().filter(|_| !state.damaged.contains(&segment))
+    }
+
     /// Notes that the bytes at an address are damaged. Only the first such place in a segment is logged.
     pub fn note_damage(&self, address: Address, why: &str) {
         let (segment, mut state) = (SegmentId::of(address), self.state.lock());

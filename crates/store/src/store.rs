@@ -28,7 +28,7 @@ use crate::reclaim::{Gauge, Reclaimer, measure_room};
 use crate::scrub::{Scrubber, Survey};
 use crate::segments::{SegmentId, Segments};
 use crate::spares::Spares;
-use crate::transfer::{Exports, Imports};
+use crate::transfer::{Exports, Imports, Leftovers};
 use crate::urgency::{Demands, urgency};
 use crate::{checkpoint, read, repair};
 
@@ -114,6 +114,7 @@ impl Store {
         );
         let parts = Arc::new(Parts {
             options,
+            leftovers: Leftovers::new(disk.clone()),
             disk,
             ledger,
             segments,

@@ -11,7 +11,7 @@
 //!    removes the log's other commands, which name channels. Living messages stay where they are.
 //! 5. If a name has died, it rewrites the index, and waits until the old tables' files have gone. A dead name that the broker has
 //!    yet to let go of takes another pass ([`lingering`]).
-//! 6. It removes the spares, and has the log leave the last segment that was one. A closed segment has no old bytes.
+//! 6. It removes the spares and the files that are left for exports, and has the log leave the last segment that was one. A closed segment has no old bytes.
 //! 7. It commits the cutoff as `erased_before`. If it has met a [cut](runnel_model::cold) extent with a single key, it commits no
 //!    later time than that shard's `resealed_before`, and another pass follows once its leader has resealed all such extents.
 //!
@@ -283,12 +283,12 @@ impl Pass {
 
     fn zero(
         &mut self,
-        Context { parts, kept, .. }: Context,
+        Context { parts, kept, exports, .. }: Context,
         reclaimer: &mut Reclaimer,
         Struck { segment, zeroing, is_sparse }: Struck,
         done: &mut Vec<Done>,
     ) -> Result<(), Error> {
-        if is_sparse && reclaimer.evacuate(parts, kept, segment, done)? {
+        if is_sparse && reclaimer.evacuate(parts, kept, exports, segment, done)? {
             return Ok(());
         }
         let mut zeroing = zeroing.map_or_else(|| Zeroing::of_unlisted(parts, segment), Ok)?;
@@ -297,7 +297,7 @@ impl Pass {
                 self.unzeroed.push_front(Struck { segment, zeroing: Some(zeroing), is_sparse: false })
             }
             Zeroed::Wholly => reclaimer.look_again(segment),
-            Zeroed::Unreadable if reclaimer.evacuate(parts, kept, segment, done)? => {}
+            Zeroed::Unreadable if reclaimer.evacuate(parts, kept, exports, segment, done)? => {}
             Zeroed::Unreadable => self.stuck.push(segment),
         }
         Ok(())
@@ -327,6 +327,7 @@ impl Pass {
     fn finish(&mut self, Context { parts, reclaimer, .. }: Context) -> Result<Obstacle, Error> {
         if self.to_leave.is_none() {
             let _reclaimer = reclaimer.lock();
+            parts.leftovers.release(&parts.spares, |_| false)?;
             self.to_leave = Some(parts.spares.discard()?);
         }
         if Some(SegmentId::of(parts.ledger.view().catalog.replay_from())) <= self.to_leave {

@@ -76,6 +76,7 @@ impl Reclaimer {
         room_wanted: RoomWanted,
         done: &mut Vec<Done>,
     ) -> Result<bool, Error> {
+        parts.leftovers.release(&parts.spares, exports.reads_segment())?;
         self.watch_room(parts, gauge, room_wanted)?;
         let checkpoints = parts.counters.checkpoints.get();
         let is_measuring = self.sizes.step(&parts.ledger.view(), checkpoints)?;
@@ -111,13 +112,21 @@ impl Reclaimer {
         if emptied.is_empty() {
             // A transfer's scan would miss what is moved meanwhile.
             let may_sort = !self.pressure.is_short && backed_up.is_none() && exports.is_empty();
-            return Ok(self.agenda.has_work() || is_measuring || may_sort && self.sort(parts, kept, done)?);
+            return Ok(self.agenda.has_work()
+                || is_measuring
+                || may_sort && self.sort(parts, kept, exports, done)?);
         }
-        self.remove(parts, kept, &emptied, haul).map(|()| true)
+        self.remove(parts, kept, exports, &emptied, haul).map(|()| true)
     }
 
     /// Looks at one window, and [sorts](sorting) it if that pays. Says whether there was one.
-    fn sort(&mut self, parts: &Parts, kept: &Kept, done: &mut Vec<Done>) -> Result<bool, Error> {
+    fn sort(
+        &mut self,
+        parts: &Parts,
+        kept: &Kept,
+        exports: &Exports,
+        done: &mut Vec<Done>,
+    ) -> Result<bool, Error> {
         let view = parts.ledger.view();
         if !view.index.has_slack() {
             return Ok(false);
@@ -134,7 +143,7 @@ impl Reclaimer {
         }
         if !emptied.is_empty() {
             sorted.append(survivors);
-            self.remove(parts, kept, &emptied, sorted)?;
+            self.remove(parts, kept, exports, &emptied, sorted)?;
             // Blocks that have been joined would otherwise be written again with each segment's worth of new ones.
             if emptied[0].is_kept() {
                 kept.close_any();
@@ -149,13 +158,14 @@ impl Reclaimer {
         &mut self,
         parts: &Parts,
         kept: &Kept,
+        exports: &Exports,
         segment: SegmentId,
         done: &mut Vec<Done>,
     ) -> Result<bool, Error> {
         self.evacuating.insert(segment);
         let Some(haul) = self.consider(parts, kept, segment, 0, done)? else { return Ok(false) };
         self.sizes.invalidate(segment);
-        self.remove(parts, kept, &[segment], haul).map(|()| true)
+        self.remove(parts, kept, exports, &[segment], haul).map(|()| true)
     }
 
     /// From now on nothing is copied that the last checkpoint does not hold.
@@ -175,7 +185,14 @@ impl Reclaimer {
     }
 
     /// Stores the survivors of some segments, and then removes those.
-    fn remove(&mut self, parts: &Parts, kept: &Kept, emptied: &[SegmentId], haul: Haul) -> Result<(), Error> {
+    fn remove(
+        &mut self,
+        parts: &Parts,
+        kept: &Kept,
+        exports: &Exports,
+        emptied: &[SegmentId],
+        haul: Haul,
+    ) -> Result<(), Error> {
         let (messages, bytes) = (haul.count(), haul.bytes());
         kept.commit(parts, haul, Writes::default(), |catalog| {
             catalog.segments.retain(|segment, _| !emptied.contains(segment));
@@ -183,9 +200,16 @@ impl Reclaimer {
         parts.counters.relocated_messages.add(messages);
         parts.counters.relocated_bytes.add(bytes);
         parts.counters.segments_reclaimed.add(emptied.len());
+        let is_exported = exports.reads_segment();
         for &segment in emptied {
             self.agenda.remove(segment);
-            parts.spares.take_back(segment, parts.segments.forget(segment))?;
+            let length = parts.segments.sound_length(segment);
+            if let Some(length) = length.filter(|_| !self.pressure.is_short && is_exported(segment)) {
+                parts.leftovers.add(segment, length);
+                parts.segments.forget(segment);
+            } else {
+                parts.spares.take_back(segment, parts.segments.forget(segment))?;
+            }
         }
         Ok(())
     }
@@ -194,6 +218,10 @@ impl Reclaimer {
         let Room {
             free_bytes: free, threshold_bytes: threshold, merge_bytes, reserve_bytes: reserve, ..
         } = measure_room(parts)?;
+        let is_wanted = free < threshold.saturating_mul(THRESHOLDS_WHEN_SHORT) || wanted == RoomWanted::Here;
+        if is_wanted && parts.leftovers.release(&parts.spares, |_| false)? {
+            return self.watch_room(parts, gauge, wanted);
+        }
         let nearly_full = gauge.judge_fullness(free, threshold);
         if nearly_full {
             parts.backup_pin.give_up_room(parts);

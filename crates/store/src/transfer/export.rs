@@ -6,16 +6,16 @@
 //! 2. It sends those that the node's [`Scan`] finds, in the order of the log.
 //! 3. It sends the same channels' records, each followed by its messages that have no tick.
 //!
-//! An export keeps one view of the index, but none of the segments that it reads. A message that is
-//! reclaimed while it runs is left out, but only if the latest checkpoint agrees that it is no longer held.
+//! An export keeps one view of the index, and the [files](super::leftovers) of that view's segments. If those have had to go, a
+//! message is left out, but only if the latest checkpoint agrees that it is no longer held.
 //!
-//! It does ask for the log after its checkpoint to be kept, until the receiver has caught up or the
+//! It also asks for the log after its checkpoint to be kept, until the receiver has caught up or the
 //! export is forgotten. Otherwise a transfer that took longer than `history` would be in vain every time. The longer it took, the
 //! more log the receiver needs, and the later it is forgotten.
 
 use std::collections::VecDeque;
 use std::ops::RangeInclusive;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -39,6 +39,7 @@ use crate::keys::IndexKey;
 use crate::ledger::View;
 use crate::parts::Parts;
 use crate::read::{self, Finder};
+use crate::segments::SegmentId;
 
 /// So many exports are remembered that have made their last chunk. One that is still sending makes way for no other, or
 /// many transfers could restart each other for ever. Those are at most one for each space and receiver.
@@ -86,6 +87,8 @@ struct Open {
     periods_to_catch_up: u64,
     /// Its checkpoint reflects every entry before this.
     replay_from: Address,
+    /// That of its checkpoint. It lasts for as long as the export sends.
+    catalog: Weak<Catalog>,
     progress: Arc<Mutex<Progress>>,
 }
 
@@ -152,30 +155,37 @@ impl Exports {
         let (&Export { space, to, transfer, chunk, .. }, open) = (export, &mut self.table.lock().open);
         let has_same_ends = |open: &Open| (open.space, open.to) == (space, to);
         let known = open.iter().position(|open| has_same_ends(open) && open.transfer == transfer);
-        let (progress, replay_from, periods_to_catch_up) = match known {
-            Some(at) => {
-                open.remove(at).map(|open| (open.progress, open.replay_from, open.periods_to_catch_up))?
-            }
+        let asked = match known {
+            Some(at) => Open { asked_in_period: true, ..open.remove(at)? },
             None if chunk == 0 => {
                 let view = parts.ledger.view();
-                let replay_from = view.catalog.replay_from();
+                let (replay_from, catalog) = (view.catalog.replay_from(), Arc::downgrade(&view.catalog));
                 let (source, mut ended) = (Some(Source::new(view, space)?), 0..MAX_ENDED);
                 open.retain(|open| !has_same_ends(open) && (open.is_sending() || ended.next().is_some()));
-                (Arc::new(Mutex::new(Progress { source, count: 0, latest: Bytes::new() })), replay_from, 0)
+                Open {
+                    space,
+                    to,
+                    transfer,
+                    asked_in_period: true,
+                    periods_to_catch_up: 0,
+                    replay_from,
+                    catalog,
+                    progress: Arc::new(Mutex::new(Progress { source, count: 0, latest: Bytes::new() })),
+                }
             }
             None => return None,
         };
-        let asked_in_period = true;
-        open.push_front(Open {
-            space,
-            to,
-            transfer,
-            asked_in_period,
-            periods_to_catch_up,
-            replay_from,
-            progress: progress.clone(),
-        });
+        let progress = asked.progress.clone();
+        open.push_front(asked);
         Some(progress)
+    }
+
+    /// Says of a segment that has been reclaimed before this call whether an export may still read it.
+    pub fn reads_segment(&self) -> impl Fn(SegmentId) -> bool + use<> {
+        let open = &self.table.lock().open;
+        let sending = open.iter().filter(|open| open.is_sending());
+        let catalogs = Vec::from_iter(sending.filter_map(|open| open.catalog.upgrade()));
+        move |segment| catalogs.iter().any(|catalog| catalog.segments.contains_key(&segment))
     }
 
     /// Where the entries begin that the receivers will want. Those of a space that has gone won't come from here.
@@ -295,8 +305,13 @@ impl Source {
                             parts.counters.exports_scanned.add(1);
                         } else if let Some(checklist) = scan.finish(rider) {
                             self.stage = Stage::Completing(checklist);
-                        } else if !scan.drive(parts, rider, bytes.saturating_sub(before).max(1), due)?
-                            && rider.inbox_bytes() == 0
+                        } else if !scan.drive(
+                            parts,
+                            rider,
+                            &self.view,
+                            bytes.saturating_sub(before).max(1),
+                            due,
+                        )? && rider.inbox_bytes() == 0
                         {
                             return Ok(Filled::Chunk);
                         }
@@ -336,7 +351,8 @@ impl Source {
         checklist.sort();
         let log_bytes: u64 = catalog.segments.values().copied().map(u64::from).sum();
         self.stage = if u64::from(checklist.unticked()) > log_bytes / MAX_SCANNED_BYTES_PER_MESSAGE {
-            Stage::Scanning(scan.join(self.space, checklist, catalog.segments.keys().copied().collect()))
+            let segments = catalog.segments.keys().chain(self.view.catalog.segments.keys());
+            Stage::Scanning(scan.join(self.space, checklist, segments.copied().collect()))
         } else {
             Stage::Completing(checklist)
         };
@@ -409,7 +425,10 @@ impl Channel {
         let (key, position) = (Key { topic: self.topic, name: &self.name }, Position::new(self.life, seq));
         let mut finder = Finder::new(&view.catalog, space, key, &self.tail).of_checkpoint();
         finder.unpacked = self.unpacked.take();
-        let found = finder.find(parts, &*view.index, position)?;
+        let found = match finder.find(parts, &*view.index, position)? {
+            None => finder.find_as_it_lay(parts, &*view.index, position)?,
+            found => found,
+        };
         self.unpacked = finder.unpacked;
         if let Some(message) = found {
             let message = if message.stored().is_tombstone() { message.no_later_than(time) } else { message };

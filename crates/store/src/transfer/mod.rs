@@ -7,10 +7,12 @@ mod checklist;
 mod chunk;
 mod export;
 mod import;
+mod leftovers;
 mod load;
 mod locations;
 mod scan;
 
 pub use export::Exports;
 pub use import::Imports;
+pub use leftovers::Leftovers;
 pub use load::Loader;

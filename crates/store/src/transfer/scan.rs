@@ -19,6 +19,7 @@ use std::time::Duration;
 
 use parking_lot::{Mutex, MutexGuard, RwLock};
 use runnel_model::ids::SpaceId;
+use runnel_model::message::Location;
 use runnel_proto::Position;
 
 use super::checklist::{Checklist, Line};
@@ -175,7 +176,15 @@ impl Scan {
     }
 
     /// Goes on until the driver's inbox has `bytes`, or will get no more. Gives false if the scan halts or `due` passes first.
-    pub fn drive(&self, parts: &Parts, driver: &Rider, bytes: usize, due: Duration) -> Result<bool, Error> {
+    /// `view` is that of the driver's checkpoint.
+    pub fn drive(
+        &self,
+        parts: &Parts,
+        driver: &Rider,
+        view: &View,
+        bytes: usize,
+        due: Duration,
+    ) -> Result<bool, Error> {
         let mut progress = self.progress.lock();
         let mut now = (parts.options.clock)();
         loop {
@@ -190,7 +199,7 @@ impl Scan {
             }
             drop(state);
             let segment = progress.segment;
-            let visit = progress.visit.get_or_insert_with(|| self.begin_visit(parts, segment));
+            let visit = progress.visit.get_or_insert_with(|| self.begin_visit(parts, view, segment));
             match visit.step(parts, now) {
                 Ok(Step::Listed) => {}
                 Ok(Step::Read(portion)) => {
@@ -215,14 +224,18 @@ impl Scan {
         }
     }
 
-    fn begin_visit(&self, parts: &Parts, segment: SegmentId) -> Visit {
+    fn begin_visit(&self, parts: &Parts, driver_view: &View, segment: SegmentId) -> Visit {
         let comes_along = |rider: &Arc<Rider>| {
             let state = rider.state.lock();
             !state.is_left_behind && state.unvisited.contains(&segment)
         };
-        let View { catalog, index } = parts.ledger.view();
-        let pieces =
-            catalog.segments.contains_key(&segment).then(|| contents::encoded_pieces(&*index, segment.at(0)));
+        let latest = parts.ledger.view();
+        let is_left_over = parts.leftovers.has(Location { address: segment.at(0), length: 0 });
+        let View { catalog, index } = if is_left_over { driver_view } else { &latest };
+        let pieces = catalog
+            .segments
+            .contains_key(&segment)
+            .then(|| contents::encoded_pieces(&**index, segment.at(0)));
         Visit {
             riders: self.riders().into_iter().filter(comes_along).map(Some).collect(),
             pieces: Some(Box::new(pieces.into_iter().flatten())),
@@ -295,7 +308,7 @@ impl Visit {
 
 impl Portion {
     fn deliver(self, parts: &Parts) {
-        let mut span = self.read.run(parts);
+        let mut span = self.read.run(parts).or_left_over(parts);
         for (item, line, place) in self.wanted {
             let found = span.take(item.location).and_then(Verified::intact);
             let (Some(found), Some(rider)) = (found, &self.riders[place]) else { continue };

@@ -16,9 +16,10 @@ use runnel_proto::wire::Group;
 use runnel_store::memory::Drive;
 use runnel_store::{Error, Options, Store};
 
+use crate::erasure::{order_erasure, pursue_erasure};
 use crate::jobs::flip;
 use crate::repair::repair_from;
-use crate::rig::{HISTORY, Rig, SPACE, Shard, TINY, TOPIC, counter, random, read_messages, run, tidy};
+use crate::rig::{HISTORY, IDLE, Rig, SPACE, Shard, TINY, TOPIC, counter, random, read_messages, run, tidy};
 
 /// Above those that the rig's checkpoints give up.
 const COPY: SpaceId = SpaceId(20);
@@ -87,8 +88,19 @@ pub fn import_all(store: &Store, space: SpaceId, chunks: &[Bytes]) -> Result<Sav
     Ok(saved.expect("the last chunk ends the transfer"))
 }
 
+/// One whose disk is short of room, so that it keeps no file for an export.
+fn short_of_room() -> Rig {
+    const THRESHOLD: u64 = 4 << 20;
+    let drive = Drive::new(0);
+    drive.set_capacity(2 * THRESHOLD);
+    Rig::new(drive.open(Options { min_free_bytes: THRESHOLD, ..TINY }).unwrap(), IDLE, HISTORY)
+}
+
 fn source(seed: u64) -> Rig {
-    let mut rig = Rig::on(&Drive::new(seed));
+    filled(Rig::on(&Drive::new(seed)), seed)
+}
+
+fn filled(mut rig: Rig, seed: u64) -> Rig {
     for _ in 0..50 {
         rig.send("long", 200);
     }
@@ -182,7 +194,7 @@ fn a_crash_at_any_change_leaves_the_whole_copy_or_no_space() {
 
 #[test]
 fn the_sender_goes_on_living_and_leaves_out_only_what_it_no_longer_holds() {
-    let mut rig = source(0);
+    let mut rig = filled(short_of_room(), 0);
     rig.chatter(60).unwrap();
     let mut then = rig.shard.clone();
     let mut chunks = vec![export(&rig.store, 1, 0).unwrap()];
@@ -201,8 +213,7 @@ fn the_sender_goes_on_living_and_leaves_out_only_what_it_no_longer_holds() {
 }
 
 /// A transfer during which the channel "doomed" is deleted and reclaimed, and the shard as it was before.
-fn transfer_that_leaves_messages_out() -> (Vec<Bytes>, Shard) {
-    let mut rig = Rig::on(&Drive::new(0));
+fn transfer_beside_a_deletion(rig: &mut Rig) -> (Vec<Bytes>, Shard) {
     for _ in 0..200 {
         rig.send("doomed", 400);
         rig.sync().unwrap();
@@ -215,8 +226,14 @@ fn transfer_that_leaves_messages_out() -> (Vec<Bytes>, Shard) {
     rig.checkpoint().unwrap();
     tidy(&rig.store).unwrap();
     chunks.extend((1..).map_while(|chunk| export(&rig.store, 1, chunk)));
-    assert!(rig.counter("exports_passed_over") > 100);
     (chunks, then)
+}
+
+fn transfer_that_leaves_messages_out() -> (Vec<Bytes>, Shard) {
+    let mut rig = short_of_room();
+    let transfer = transfer_beside_a_deletion(&mut rig);
+    assert!(rig.counter("exports_passed_over") > 100);
+    transfer
 }
 
 #[test]
@@ -268,10 +285,21 @@ fn what_a_transfer_has_left_out_is_missing_in_the_copy_and_in_copies_of_that() {
     }
 }
 
-/// This bug is open, and is among the known issues. A salvage from such a copy undoes the messages' ends, and lacks the messages.
+/// A salvage from such a copy undoes the messages' ends, so it needs the messages.
+#[test]
+fn a_fresh_copy_has_every_message_that_its_records_hold() {
+    let (mut rig, survivor) = (Rig::on(&Drive::new(0)), Drive::new(1).open(TINY).unwrap().store);
+    let (chunks, then) = transfer_beside_a_deletion(&mut rig);
+    assert!(rig.counter("segments_reclaimed") > 5);
+    assert_eq!(rig.counter("exports_scanned"), 200, "they are still read in the order of the log");
+    import_all(&survivor, SPACE, &chunks).unwrap();
+    assert_eq!(then.check(&survivor, SPACE).unwrap(), 200);
+}
+
+/// This bug is open, and is among the known issues.
 #[test]
 #[should_panic(expected = "its records hold messages that it lacks")]
-fn a_fresh_copy_has_every_message_that_its_records_hold() {
+fn a_copy_from_a_disk_that_is_short_of_room_has_every_message_that_its_records_hold() {
     let [survivor, joiner] = [1, 2].map(|seed| Drive::new(seed).open(TINY).unwrap().store);
     import_all(&survivor, SPACE, &transfer_that_leaves_messages_out().0).unwrap();
     let missing = import_all(&joiner, SPACE, &export_all(&survivor)).unwrap().missing_messages;
@@ -279,8 +307,96 @@ fn a_fresh_copy_has_every_message_that_its_records_hold() {
 }
 
 #[test]
+fn a_copy_is_its_whole_checkpoint_however_the_sender_moves_and_ends_messages_meanwhile() {
+    for seed in 0..20 {
+        let (mut rig, mut random) = (source(seed), random(seed + 100));
+        rig.checkpoint().unwrap();
+        let then = rig.shard.clone();
+        let mut chunks = vec![export(&rig.store, 1, 0).unwrap()];
+        while let Some(chunk) = export(&rig.store, 1, chunks.len() as u64) {
+            chunks.push(chunk);
+            match random() % 8 {
+                0 => rig.delete(&format!("chat-{}", random() % 10)),
+                1 => rig.commit("long"),
+                _ => rig.commit(&format!("chat-{}", random() % 20)),
+            }
+            rig.wait(HISTORY / 2);
+            rig.chatter(10).unwrap();
+            tidy(&rig.store).unwrap();
+        }
+        assert_eq!(rig.counter("exports_passed_over"), 0, "seed {seed}");
+        let store = Drive::new(0).open(TINY).unwrap().store;
+        import_all(&store, COPY, &chunks).unwrap();
+        assert!(then.check(&store, COPY).unwrap() >= 50);
+    }
+}
+
+/// Begins an export, and then has the body `doomed` die and its segment reclaimed.
+fn doom_beside_an_export(rig: &mut Rig, to: NodeId, doomed: &str) {
+    rig.chatter(60).unwrap();
+    rig.send_body("doomed", doomed.to_owned());
+    rig.chatter(60).unwrap();
+    assert!(export_to(to, &rig.store, 1, 0).is_some());
+    rig.delete("doomed");
+    rig.wait(HISTORY + HISTORY / 2);
+    rig.checkpoint().unwrap();
+    tidy(&rig.store).unwrap();
+}
+
+#[test]
+fn an_export_keeps_no_file_for_the_sake_of_one_that_overlaps_it() {
+    let drive = Drive::new(0);
+    let mut rig = Rig::on(&drive);
+    doom_beside_an_export(&mut rig, NodeId(2), "the first body");
+    doom_beside_an_export(&mut rig, NodeId(3), "the second body");
+    let is_in_a_segment =
+        |body: &str| drive.find_all(body.as_bytes()).iter().any(|it| it.0.ends_with(".log"));
+    assert!(is_in_a_segment("the first body"));
+    (1..).map_while(|chunk| export(&rig.store, 1, chunk)).for_each(drop);
+    tidy(&rig.store).unwrap();
+    assert!(!is_in_a_segment("the first body") && is_in_a_segment("the second body"));
+}
+
+#[test]
+fn the_files_that_are_left_for_an_export_go_when_the_disk_gets_short_or_the_node_restarts() {
+    for restarts in [false, true] {
+        let (drive, options) = (Drive::new(0), Options { min_free_bytes: 1 << 20, ..TINY });
+        let mut rig = Rig::new(drive.open(options).unwrap(), IDLE, HISTORY);
+        doom_beside_an_export(&mut rig, NodeId(2), "the doomed body");
+        assert!(drive.has(b"the doomed body"));
+        if restarts {
+            drive.crash(random(0));
+            rig = rig.resume(drive.open(options).unwrap());
+        } else {
+            drive.set_capacity(2 << 20);
+        }
+        tidy(&rig.store).unwrap();
+        assert!(!drive.has(b"the doomed body"));
+    }
+}
+
+#[test]
+fn erasure_removes_the_files_that_are_left_for_an_export() {
+    let drive = Drive::new(0);
+    let mut rig = Rig::on(&drive);
+    rig.send_body("chat-0", "the doomed body");
+    rig.chatter(60).unwrap();
+    rig.wait(HISTORY + HISTORY / 2);
+    order_erasure(&mut rig);
+    rig.checkpoint().unwrap();
+    // The pass does not wait for an export that begins after its log has ended.
+    rig.chatter(60).unwrap();
+    assert!(export(&rig.store, 1, 0).is_some());
+    tidy(&rig.store).unwrap();
+    assert!(drive.has(b"the doomed body"));
+    let report = pursue_erasure(&mut rig).unwrap();
+    assert_eq!(report.erased_before, rig.erasure.cutoff, "{report:?}");
+    assert!(!drive.has(b"the doomed body"));
+}
+
+#[test]
 fn an_export_from_before_a_split_does_not_take_the_upper_half_for_deleted() {
-    let mut rig = Rig::on(&Drive::new(0));
+    let mut rig = short_of_room();
     rig.chatter(1_000).unwrap();
     let mut chunks = vec![export(&rig.store, 1, 0).unwrap()];
     // The space can then no longer tell why a message is not where it was.
@@ -297,7 +413,7 @@ fn an_export_from_before_a_split_does_not_take_the_upper_half_for_deleted() {
 
 #[test]
 fn a_stream_that_has_been_reclaimed_since_the_checkpoint_is_passed_over_at_once() {
-    let mut rig = Rig::on(&Drive::new(0));
+    let mut rig = short_of_room();
     rig.chatter(1_000).unwrap();
     assert!(export(&rig.store, 1, 0).is_some());
     rig.wait(HISTORY + HISTORY / 2);
@@ -362,7 +478,7 @@ fn the_entries_after_a_transfer_are_kept_until_the_disk_is_short_of_room() {
         let drive = Drive::new(0);
         drive.set_capacity(capacity);
         let options = runnel_store::Options { min_free_bytes: THRESHOLD, ..TINY };
-        let mut rig = Rig::new(drive.open(options).unwrap(), crate::rig::IDLE, HISTORY);
+        let mut rig = Rig::new(drive.open(options).unwrap(), IDLE, HISTORY);
         rig.chatter(1).unwrap();
         rig.checkpoint().unwrap();
         assert!(export(&rig.store, 1, 0).is_some());
