@@ -16,7 +16,7 @@ from urllib.parse import urlencode
 
 import pytest
 from cluster import PATIENCE, PROGRAM, found_cluster, free_ports
-from playwright.async_api import Locator, Page, async_playwright, expect
+from playwright.async_api import Dialog, Error, Locator, Page, async_playwright, expect
 
 import runnel
 
@@ -370,3 +370,59 @@ async def test_a_channel_that_does_not_exist_is_shown_as_that(page: Page, demo: 
         await client.delete("mistyped", force=True)
         await expect(main).to_contain_text("No such channel.")
         await expect(card(page, "Readers").get_by_role("table")).to_have_count(0)
+
+
+async def test_the_first_names_of_a_search_have_no_holes(page: Page, small: Node) -> None:
+    names = [f"user1/chat{number:03}" for number in range(300)]
+    async with runnel.Client([small.address], timeout=PATIENCE) as client:
+        await asyncio.gather(*(client.send(name, "hello") for name in names))
+    await page.goto(f"{small.console}/#search?topic=default&name=user1")
+    await expect(card(page, "In default")).to_contain_text("There may be more.")
+    await expect(card(page, "In default").get_by_role("link")).to_have_text(names[:50])
+
+
+async def test_the_buttons_offer_and_claim_only_what_they_do(page: Page, small: Node) -> None:
+    suspend, readers = page.get_by_role("button", name="Suspend"), card(page, "Readers")
+    async with runnel.Client([small.address], timeout=PATIENCE) as client:
+        await client.admin.create_topic("tails", groups=[])
+        await client.append("answer", "text", topic="tails")
+        await page.goto(f"{small.console}/#channel?topic=tails&name=answer")
+        await expect(card(page, "Messages")).to_contain_text("text")
+        await expect(suspend).to_be_hidden()
+
+        await client.send("order", "hello")
+        await page.goto(f"{small.console}/#channel?topic=default&name=order")
+        await page.get_by_role("button", name="Resume").click()
+        await expect(readers.get_by_role("status")).to_have_text("Any suspension has ended.")
+
+        await page.get_by_label("How long").select_option("until resumed")
+        await suspend.click()
+        await expect(readers.get_by_role("table")).to_contain_text("Suspended until resumed")
+        await page.get_by_label("How long").select_option("for an hour")
+        questions: list[str] = []
+
+        async def accept(dialog: Dialog) -> None:
+            questions.append(dialog.message)
+            await dialog.accept()
+
+        page.once("dialog", accept)
+        await suspend.click()
+        await expect(readers.get_by_role("table")).to_contain_text("Suspended for another")
+        assert questions == ["It is suspended until it is resumed. Suspend it only for an hour?"]
+
+
+async def test_a_node_that_awaits_its_founding_says_so(page: Page, tmp_path: Path) -> None:
+    address, http = (f"127.0.0.1:{port}" for port in free_ports(2))
+    command = [PROGRAM, "serve", "--data", str(tmp_path), "--listen", address, "--http", http]
+    with subprocess.Popen(command) as node:
+        try:
+            async with asyncio.timeout(PATIENCE):
+                while True:
+                    with contextlib.suppress(Error):
+                        await page.request.get(f"http://{http}/healthz")
+                        break
+                    await asyncio.sleep(0.1)
+            await page.goto(f"http://{http}")
+            await expect(page.locator("#stale")).to_contain_text("runnel cluster init")
+        finally:
+            node.kill()

@@ -166,6 +166,7 @@ async def test_a_bad_token_gets_its_reason_and_never_locks_the_form(page: Page, 
         assert await page.evaluate("sessionStorage.length") == 0
     await sign_in(page, "x" * 8192)
     await expect(page.get_by_role("alert")).to_contain_text("token")
+    await expect(page.get_by_label("Token")).to_be_focused()
 
     # A proxy may refuse what the node would take.
     await page.route("**/api/cluster?*", lambda route: route.fulfill(status=400, body="<h1>Too large</h1>"))

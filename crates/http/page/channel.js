@@ -80,9 +80,9 @@ export function channel(main, query) {
   const [problem, outcome] = [h("p.card.bad", { role: "alert", hidden: "" }), h("p", { role: "status" })];
   const group = h("select", { "aria-label": "Group" });
   const length = h("select", { "aria-label": "How long" }, Object.entries(SUSPENSIONS).map(([words, value]) => h("option", { value }, words)));
-  const suspend = h("button", { click: () => act("suspend", () => "Suspended.") }, "Suspend");
-  const resume = h("button.primary", { click: () => act("resume", resumed) }, "Resume");
-  const readers = card("Readers", [group, suspend, length, resume], outcome, standing);
+  const suspend = h("button", { click: suspendUnlessShortened }, "Suspend");
+  const resume = h("button.primary", { click: resumeChosen }, "Resume");
+  const readers = card("Readers", [group, h("span.pair", suspend, length), resume], outcome, standing);
   // No action is offered until it is known what kind of channel this is.
   readers.hidden = true;
   main.append(h(".row", h("h1.name", query.name), note(`in ${query.topic}`)), problem, summary, readers, conversation, log);
@@ -90,11 +90,23 @@ export function channel(main, query) {
   const showMessages = messages(log, query, refresh);
   const showTurns = turns(conversation, query, refresh);
   let [now, refreshing, clearing, paused] = [0, Promise.resolve(), null, undefined];
-  let exists = false;
+  let [exists, seenGroups] = [false, []];
+  const chosenGroups = () => seenGroups.filter(({ name }) => !group.value || name === group.value);
 
-  async function resumed() {
+  function suspendUnlessShortened() {
+    const shortens = length.value && chosenGroups().some((it) => it.suspended_until > Number.MAX_SAFE_INTEGER);
+    const question = `It is suspended until it is resumed. Suspend it only ${length.selectedOptions[0].text}?`;
+    if (!shortens || confirm(question)) act("suspend", () => "Suspended.");
+  }
+
+  function resumeChosen() {
+    const wasHeldUp = chosenGroups().some((it) => it.suspended_until || it.parked || it.retry_at > now);
+    act("resume", () => resumed(wasHeldUp));
+  }
+
+  async function resumed(wasHeldUp) {
     await refresh();
-    if (!problem.hidden || !exists) return "Any suspension has ended.";
+    if (!problem.hidden || !exists || (!wasHeldUp && !paused)) return "Any suspension has ended.";
     return paused ? `Any suspension has ended, but its turn is still ${PAUSES[paused.status].toLowerCase()}.` : "Resumed.";
   }
 
@@ -128,11 +140,12 @@ export function channel(main, query) {
       if (error.status === 404) await showDeletedTopic();
       throw error;
     });
-    exists = info.exists;
+    [exists, seenGroups] = [info.exists, info.groups];
     fill(summary, origin(info), exists ? figures(info, now) : absence());
     fill(standing, groups(info, now, skip, paused));
     fill(group, h("option", { value: "" }, "Every group"), info.groups.map(({ name }) => h("option", { value: name }, name)));
-    const isOnlyText = info.role === "outputs" && info.groups.length < 2;
+    // A stream has no group to suspend, and an answer's text would go on.
+    const isOnlyText = info.groups.length < (info.role === "outputs" ? 2 : 1);
     [readers.hidden, group.hidden, suspend.hidden, length.hidden] = [false, info.groups.length < 2, isOnlyText, isOnlyText];
     resume.hidden = (isOnlyText || !exists) && !info.is_suspended;
     await showMessages(info);

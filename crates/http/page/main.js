@@ -59,6 +59,7 @@ function signOut(why) {
   [picture, enter.hidden, document.title] = [null, false, "Runnel"];
   [badge, finder, stale].forEach((element) => (element.hidden = true));
   route();
+  enter.elements.token.focus();
 }
 
 function announce([tone, words]) {
@@ -118,7 +119,7 @@ enter.addEventListener("submit", (event) => {
   const { text, flaw } = parseToken(enter.elements.token.value);
   enter.reset();
   fill(refusal, flaw);
-  if (flaw) return;
+  if (flaw) return enter.elements.token.focus();
   token.set(text);
   enter.hidden = true;
   route();
@@ -127,6 +128,7 @@ leave.addEventListener("click", () => signOut(""));
 addEventListener("hashchange", route);
 
 route();
+announce(["muted", "Checking"]);
 for (;;) {
   const pause = new Promise((resolve) => setTimeout(resolve, PERIOD));
   if (enter.hidden && !document.hidden) await refresh().catch(reportError);

@@ -19,7 +19,7 @@ const SHARD_STATES = {
   moving: ["calm", "Moving"],
   whole: ["good", "Whole"],
 };
-const ROLES = { conversations: "conversations", outputs: "text of answers" };
+const ROLES = { conversations: "conversations and their folders", outputs: "text of answers" };
 const LISTED_PROBLEMS = 8;
 const LISTED_SHARDS = 50;
 /** With more shards than this, their cells are too small for numbers. */

@@ -76,7 +76,8 @@ export function search(main, query) {
     const [{ exact, prefixes }, found, silent] = [plan(query, topics, !outcome), new Set(), new Set()];
     const [major, wanted] = [new Set(), most];
     let hasMore = false;
-    const goesOn = () => major.size <= wanted && main.isConnected;
+    // Any shard may have one of the first names, so a search by name leaves none out.
+    const goesOn = () => (!query.suspended || major.size <= wanted) && main.isConnected;
 
     async function ask(question, isWanted = () => true) {
       const step = await get("search", question);

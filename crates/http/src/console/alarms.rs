@@ -9,8 +9,10 @@ use std::time::Duration;
 use runnel_client::diagnosis::{Cause, Diagnosis, Problem, ShardState};
 use tokio::time::Instant;
 
-/// The causes that a sound cluster shows too. `Unknown` is that of an election among sound nodes.
-const PASSING: [Cause; 4] = [Cause::Waiting, Cause::Partition, Cause::CatchingUp, Cause::Unknown];
+/// The causes that a sound cluster shows too. `Unknown` is that of an election among sound nodes. A node that wakes
+/// from a freeze lacks `Witnesses` until it has heard from them.
+const PASSING: [Cause; 5] =
+    [Cause::Waiting, Cause::Witnesses, Cause::Partition, Cause::CatchingUp, Cause::Unknown];
 const LASTING: Duration = Duration::from_secs(3);
 
 /// What a problem is about.
@@ -56,6 +58,11 @@ impl Alarms {
         }
         !held.is_empty() && problems.is_empty()
     }
+
+    /// Whether the last survey has shown a cause that has yet to last.
+    pub fn is_new(&self, cause: Cause, now: Instant) -> bool {
+        self.0.get(&Subject::Nodes(cause)).is_some_and(|&since| now < since + LASTING)
+    }
 }
 
 #[cfg(test)]
@@ -79,6 +86,19 @@ mod tests {
         let surveys =
             [(0, Cause::Partition), (1, Cause::Damage), (4, Cause::Partition), (7, Cause::Partition)];
         assert_eq!(surveys.map(|(second, cause)| is_shown(second, cause)), [false, true, false, true]);
+    }
+
+    #[test]
+    fn a_lack_of_witnesses_is_shown_once_it_has_lasted() {
+        let (mut alarms, start) = (Alarms::default(), Instant::now());
+        let shown = [0, 1, 3].map(|second| {
+            let problems = vec![problem(None, Cause::Witnesses)];
+            let (mut diagnosis, now) =
+                (Diagnosis { shards: Vec::new(), problems }, start + Duration::from_secs(second));
+            alarms.hold_back(&mut diagnosis, now);
+            (!diagnosis.problems.is_empty(), !alarms.is_new(Cause::Witnesses, now))
+        });
+        assert_eq!(shown, [(false, false), (false, false), (true, true)]);
     }
 
     #[test]

@@ -20,7 +20,8 @@ use crate::access::Operator;
 use crate::roles::{self, Role};
 
 const MESSAGES: u32 = 20;
-const NAMES_PER_SHARD: usize = 20;
+/// The page shows the first 50 names of all shards, which may all be of one.
+const NAMES_PER_SHARD: usize = 50;
 /// One step of a search is of so many shards for each node, so that it ends soon even if they are all slow.
 const STEP_PER_NODE: usize = 4;
 const MAX_STEP: usize = 32;
@@ -159,11 +160,11 @@ pub async fn search(
         let silent = step.iter().zip(&pages).filter_map(|(shard, page)| page.is_none().then_some(*shard));
         let role = Role::of(&cluster, &named.topic);
         let most = if named.suspended { usize::MAX } else { NAMES_PER_SHARD };
-        let channels = pages.iter().flatten().flat_map(|page| page.channels.iter().take(most));
         // An index sorts ahead of its folder's conversations, and is easily taken for one.
         let is_shown =
             |it: &&ChannelInfo| !role.is_index(&it.name) || it.name == named.name || named.suspended;
-        let channels = channels.filter(is_shown);
+        let channels =
+            pages.iter().flatten().flat_map(|page| page.channels.iter().filter(is_shown).take(most));
         Ok(Written::of(&json!({
             "channels": channels.map(|channel| describe(&named.topic, role, channel)).collect::<Value>(),
             "has_more": pages.iter().flatten().any(|page| page.channels.len() > most || !page.next.is_empty()),

@@ -39,7 +39,8 @@ impl Health {
         replicas.flat_map(|replica| replica.unread_topics.iter().map(|topic| (replica.shard, topic)))
     }
 
-    pub fn nodes(&self, latest: impl Fn(u32) -> Value) -> Value {
+    /// A lack of witnesses is left out while it `may_pass`.
+    pub fn nodes(&self, may_pass: bool, latest: impl Fn(u32) -> Value) -> Value {
         let (mut leads, mut lags) = (HashMap::<u32, u32>::new(), HashMap::<u32, u64>::new());
         for (node, replica) in self.leaders() {
             *leads.entry(node).or_default() += 1;
@@ -60,7 +61,7 @@ impl Health {
                 "state": status.map_or("unreachable", |status| probes::word(status.state())),
                 "detail": status.map_or_else(|failure| &failure.error().message, |status| &status.detail),
                 "disk_full": status.is_ok_and(|status| status.shows("disk_nearly_full")),
-                "lacks_witnesses": status.is_ok_and(NodeStatus::lacks_witnesses),
+                "lacks_witnesses": !may_pass && status.is_ok_and(NodeStatus::lacks_witnesses),
                 "replicas": status.ok().map(|status| status.replicas.len()),
                 "leads": leads.get(&member.id).unwrap_or(&0),
                 "lag": lags.get(&member.id),

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use parking_lot::Mutex;
+use runnel_client::diagnosis::Cause;
 use runnel_client::{Builder, Channel, Client, Cluster, Failure, ShardId};
 use runnel_node::Vitals;
 use serde_json::json;
@@ -51,6 +52,7 @@ pub struct Poller {
     pace: Pace,
     walks_pace: Pace,
     visited_at: Mutex<Instant>,
+    knows_cluster: bool,
     picture: watch::Sender<Option<Arc<Picture>>>,
 }
 
@@ -79,6 +81,7 @@ impl Pollers {
             pace: Pace::default(),
             walks_pace: Pace::default(),
             visited_at: Mutex::new(Instant::now()),
+            knows_cluster: cluster_id.is_some(),
             picture: watch::Sender::default(),
         });
         tokio::spawn(self.clone().keep(poller.clone(), cluster_id));
@@ -117,7 +120,10 @@ impl Poller {
         let picture = timeout(FIRST_PICTURE_PATIENCE, pictures.wait_for(Option::is_some)).await;
         let picture = picture.ok().and_then(Result::ok).and_then(|picture| picture.clone());
         picture.ok_or_else(|| {
-            Problem::unavailable("this node is still starting, and no other answers; see its log")
+            Problem::unavailable(match self.knows_cluster {
+                true => "this node is still starting, and no other answers; see its log",
+                false => "this node has found no cluster yet; a new one needs runnel cluster init, and otherwise see its log",
+            })
         })
     }
 
@@ -153,7 +159,7 @@ impl Poller {
             "healthy": !is_checking && health.0.diagnosis.is_healthy(),
             "checking": is_checking,
             "problems": health.problems(),
-            "nodes": health.nodes(|node| json!(history.latest_of(node))),
+            "nodes": health.nodes(alarms.is_new(Cause::Witnesses, Instant::now()), |node| json!(history.latest_of(node))),
             "shards": health.shards(),
             "topics": health.topics(),
             "history": history.points(),
