@@ -5,6 +5,7 @@ use std::path::{Path, PathBuf};
 use rayon::prelude::*;
 use runnel_model::backup::{MessageRange, MessageRanges, Messages, Page, Stop, Wanted};
 use runnel_proto::ShardId;
+use runnel_proto::wire::Cluster;
 
 use crate::draft::Draft;
 use crate::format::{Manifest, ShardManifest};
@@ -14,14 +15,21 @@ use crate::{Archive, BackupOptions, Error, Location, Taken};
 
 /// Adds a backup of some folders to the archive at `to`, which is created if need be. `now` is in milliseconds since the
 /// Unix epoch. A folder whose index or recent log is damaged is left out, as long as there is another.
-pub fn back_up(folders: &[PathBuf], to: &Location, options: BackupOptions, now: u64) -> Result<Taken, Error> {
+/// `announce` gets the folders' description of their cluster before anything is copied.
+pub fn back_up(
+    folders: &[PathBuf],
+    to: &Location,
+    options: BackupOptions,
+    now: u64,
+    announce: impl Fn(&Cluster),
+) -> Result<Taken, Error> {
     let mut sources = folders.iter().map(|folder| Source::lock(folder)).collect::<Result<Vec<_>, _>>()?;
     if to.is_folder() {
         refuse_inside(&to.path, folders)?;
     }
     let (archive, mut left_out) = (Archive::open_or_create(to)?, Vec::new());
     loop {
-        let error = match write(&sources, &archive, options.clone(), now) {
+        let error = match write(&sources, &archive, options.clone(), now, &announce) {
             Ok(mut taken) => {
                 taken.left_out.append(&mut left_out);
                 return Ok(taken);
@@ -53,9 +61,16 @@ fn refuse_inside(to: &Path, folders: &[PathBuf]) -> Result<(), Error> {
     }
 }
 
-fn write(sources: &[Source], archive: &Archive, options: BackupOptions, now: u64) -> Result<Taken, Error> {
+fn write(
+    sources: &[Source],
+    archive: &Archive,
+    options: BackupOptions,
+    now: u64,
+    announce: impl Fn(&Cluster),
+) -> Result<Taken, Error> {
     let gathered = Gathered::new(sources, now)?;
     let draft = Draft::begin(archive, &gathered.cluster, options, now)?;
+    announce(&gathered.cluster);
     let shards = Vec::from_iter(gathered.cluster.hash_ranges()).into_par_iter().map(|(shard, hashes)| {
         let missing = ShardManifest {
             shard: shard.0,

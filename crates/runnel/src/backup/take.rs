@@ -1,6 +1,7 @@
 //! `runnel backup --to`, of a running cluster or of stopped nodes' folders.
 
 use std::borrow::Borrow;
+use std::cell::Cell;
 use std::path::PathBuf;
 use std::process::ExitCode;
 use std::sync::Mutex;
@@ -8,9 +9,10 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use bytesize::ByteSize;
+use futures_util::future::select_ok;
 use runnel_archive::format::Names;
 use runnel_archive::{Archive, BackupOptions, Error, Location, Progress, RunningCluster, State, Taken, now};
-use runnel_client::{Builder, Client, Failure};
+use runnel_client::{Builder, Client, Cluster, Failure};
 
 use super::{KeyFile, contents, to_json, warn_of_gaps};
 use crate::calls::Connection;
@@ -22,6 +24,8 @@ const DEFAULT_STREAMS: u8 = 4;
 const DEFAULT_PATIENCE: &str = "1m";
 /// How often the progress is printed.
 const REMARK_GAP: Duration = Duration::from_secs(10);
+/// How long a backup of folders waits for any node of their cluster to answer.
+const PROBE_DEADLINE: Duration = Duration::from_secs(3);
 const ERASURE_NEEDS: &str = "`cluster erase` will not ask for this archive. Give it --archive and --prefix unasked, \
      or a restore brings the erased channels back.";
 
@@ -50,25 +54,30 @@ pub fn run(args: Args, connection: &Connection) -> Result<ExitCode> {
     raise_open_file_limit();
     let location = args.key.locate(&args.to.expect("it is required"))?;
     let options = BackupOptions { is_full: args.full, erased: None };
+    let is_noted = Cell::new(false);
     let taken = if args.folders.is_empty() {
         let open = || Archive::open_or_create(&location);
         back_up_cluster(open, connection.builder()?, options, args.streams, args.wait)?
     } else {
-        runnel_archive::back_up(&args.folders, &location, options, now())?
+        let announce = |folders: &Cluster| {
+            is_noted
+                .set(is_noted.get() || folders.backed_up_at != 0 || announce(folders, connection).is_ok());
+        };
+        runnel_archive::back_up(&args.folders, &location, options, now(), announce)?
     };
     let Taken { name, manifest, written_bytes, left_out, unmarked } = taken;
     let mut json = to_json(&name, &manifest);
     json["written_bytes"] = written_bytes.into();
     let mut text = format!("backup {name}\n{} Wrote {}.", contents(&manifest), ByteSize(written_bytes));
-    let is_first_of_folders = !args.folders.is_empty() && manifest.cluster.backed_up_at == 0;
-    if is_first_of_folders && unmarked.is_empty() {
+    let is_unannounced = !args.folders.is_empty() && !is_noted.get();
+    if is_unannounced && unmarked.is_empty() {
         // A snapshot that can be written looks like the folder itself.
         text += &format!(
-            "\nThe cluster learns of this backup when these folders serve again. If they are copies or snapshots, {ERASURE_NEEDS}"
+            "\nThe cluster could not be told of this backup, and learns of it when these folders serve again. If they are copies or snapshots, {ERASURE_NEEDS}"
         );
     }
     connection.answer(text, json)?;
-    if let Some(error) = unmarked.first().filter(|_| is_first_of_folders) {
+    if let Some(error) = unmarked.first().filter(|_| is_unannounced) {
         note!(
             "warning: a folder can't be marked as backed up ({error}). Unless another tells the cluster, {ERASURE_NEEDS}"
         );
@@ -88,6 +97,24 @@ pub fn run(args: Args, connection: &Connection) -> Result<ExitCode> {
         return Ok(ExitCode::FAILURE);
     }
     Ok(ExitCode::SUCCESS)
+}
+
+/// Tells the cluster from which some folders come that it has backups, if it is running. No mark in a snapshot would reach it.
+fn announce(folders: &Cluster, connection: &Connection) -> Result<()> {
+    let members = || folders.members.iter().map(|member| member.address.clone()).collect();
+    let servers: Vec<String> = connection.servers.clone().unwrap_or_else(members);
+    let builder = connection.builder()?.servers(servers.clone()).cluster_id(folders.id);
+    let prober = builder.clone().deadline(connection.deadline.min(PROBE_DEADLINE));
+    call(&builder, async |client| {
+        // A client would wait out its deadline for a cluster that is down, which is the usual case.
+        select_ok(servers.iter().map(|address| Box::pin(prober.node_status(address)))).await?;
+        let cluster = client.describe().await?;
+        if cluster.backed_up_at == 0 {
+            // That quiets no alert, since the backup may yet fail.
+            client.record_backup(1).await?;
+        }
+        Ok(())
+    })
 }
 
 /// Takes a backup, which has what is left of the named channels, and takes those out of all earlier ones.

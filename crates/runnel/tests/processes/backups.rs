@@ -96,6 +96,28 @@ async fn one_folder_that_was_backed_up_has_every_later_erasure_ask_for_the_archi
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_backup_of_snapshots_has_every_later_erasure_of_their_running_cluster_ask_for_the_archive() {
+    let place = tempdir().unwrap();
+    let (mut cluster, _) = killed_after_writing(Cluster::start(1)).await;
+    let snapshot = place.path().join("snapshot");
+    disk::copy(&cluster.folder(NodeId(1)), &snapshot).unwrap();
+    cluster.start_all();
+    cluster.run("cluster erase").await.ok();
+
+    // Another cluster is neither told nor taken for the snapshot's.
+    let other = Cluster::start(1);
+    other.client().await.describe().await.unwrap();
+    let taken = other.run(&format!("backup --to {0}/first {0}/snapshot", place.path().display())).await.ok();
+    assert!(taken.contains("could not be told"), "{taken}");
+    other.run("cluster erase").await.ok();
+
+    // The nodes' addresses are in the snapshot.
+    let taken = back_up(&place.path().join("second"), &[snapshot]).await.ok();
+    assert!(!taken.contains("could not be told"), "{taken}");
+    cluster.run("cluster erase").await.failed(1, "--archive");
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn every_restored_replica_is_whole_and_the_cluster_goes_on_with_its_topics_and_backups() {
     let (cluster, archive) = (Cluster::start(3), tempdir().unwrap());
     let client = cluster.client().await;
