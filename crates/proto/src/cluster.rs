@@ -214,6 +214,11 @@ impl NodeStatus {
         self.counters.get(counter).is_some_and(|&count| count > 0)
     }
 
+    /// Whether the node's folder has been backed up while it was stopped. The cluster may have yet to note that.
+    pub fn is_backed_up(&self) -> bool {
+        self.shows("folder_backed_up")
+    }
+
     /// Whether the node has excused half of its disk witnesses, and so depends on the other half.
     pub fn has_excused_witnesses(&self) -> bool {
         self.shows("excused_witnesses")

@@ -154,15 +154,8 @@ impl Node {
         let obstacle = behind.map_or(report.obstacle, |_| Obstacle::ReplicaBehind);
         let erased_before = if self.has_future_cutoff() { 0 } else { report.erased_before };
         let age = self.view.clock.earliest(self.now).saturating_sub(erased_before);
-        // `cluster erase` looks for backups once more when every node has finished, and must then find this one.
-        let reported = match self.view.cluster.erase_before {
-            request @ 1.. if self.view.health.is_backed_up && self.view.cluster.backed_up_at == 0 => {
-                erased_before.min(request - 1)
-            }
-            _ => erased_before,
-        };
         Some(ErasureStatus {
-            erased_before: reported,
+            erased_before,
             is_overdue: limit != NEVER && age > limit,
             has_set_aside: self.erasure.has_set_aside,
             stage: report.stage.into(),

@@ -451,6 +451,7 @@ impl Node {
             ("erasure_overdue", erasure.is_some_and(|it| it.is_overdue).into()),
             ("has_set_aside", erasure.is_some_and(|it| it.has_set_aside).into()),
             ("backup_age_seconds", backup_age_seconds),
+            ("folder_backed_up", self.view.health.is_backed_up.into()),
             ("disk_short", self.view.health.subject_share.is_some().into()),
             ("refuses_subjects", refuses_subjects.into()),
             ("recent_bytes", sum(|replica| replica.state.recent.bytes())),

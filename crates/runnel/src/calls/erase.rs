@@ -8,7 +8,7 @@ use runnel_archive::Location;
 use runnel_archive::format::Names;
 use runnel_client::wire::erasure_status::{Obstacle, Stage};
 use runnel_client::wire::{Cluster, ErasureStatus};
-use runnel_client::{Client, Member, Report, Survey};
+use runnel_client::{Client, Member, NodeStatus, Report, Survey};
 use runnel_cluster::control::salvage::GENERATION;
 use serde_json::{Value, json};
 
@@ -48,9 +48,10 @@ pub struct Args {
     ignore_backups: bool,
 }
 
-/// Fails if the cluster has backups, or may have.
-fn require_no_backups(cluster: &Cluster) -> Result<()> {
+/// Fails if the cluster has backups, or may have. `has_backed_up_folder` is whether some node says that its folder has one.
+fn require_no_backups(cluster: &Cluster, has_backed_up_folder: bool) -> Result<()> {
     let doubt = match cluster.backed_up_at {
+        0 if has_backed_up_folder => "",
         0 if cluster.version < GENERATION => return Ok(()),
         0 => "a salvage or a restore may have lost the note that ",
         _ => "",
@@ -75,7 +76,7 @@ pub async fn erase(
     let began = Instant::now();
     let erase = async |client: &Client| {
         if forbids_backups {
-            require_no_backups(&*client.describe().await?)?;
+            require_no_backups(&*client.describe().await?, false)?;
         }
         // The nodes' files come first, since they depend on neither a bucket nor an archive.
         let cutoff = order_erasure(client).await?;
@@ -83,10 +84,12 @@ pub async fn erase(
         let finish = async {
             let Compacted { began, shortfalls } = erasure.unlist().await?;
             erasure.record(archives, names).await?;
-            erasure.await_nodes().await?;
+            let survey = erasure.await_nodes().await?;
             if forbids_backups {
-                // The nodes may have waited for the cluster's first backup.
-                require_no_backups(&*client.describe().await?)?;
+                // The nodes may have waited for the cluster's first backup. And a node that has just started may have a
+                // backup of which the control group has yet to hear, or whose mark an earlier release there ignores.
+                let has_backed_up_folder = survey.statuses().any(NodeStatus::is_backed_up);
+                require_no_backups(&*client.describe().await?, has_backed_up_folder)?;
             }
             if !shortfalls.is_empty() {
                 bail!("every node has erased what was deleted, but {}", shortfalls.join(". Also, "));
@@ -149,19 +152,20 @@ impl Erasure<'_> {
         Ok(())
     }
 
-    async fn await_nodes(&mut self) -> Result<()> {
+    /// Gives the survey in which every node has finished.
+    async fn await_nodes(&mut self) -> Result<Survey> {
         let (mut remarked_at, mut remark) = (Instant::now(), Vec::new());
         self.unfinished = vec!["the nodes have not said how far they are".into()];
         loop {
             self.unfinished = match status::survey(self.connection).await? {
-                Ok(survey) => describe_nodes(&survey, |report| progress(report, self.cutoff)),
+                Ok(survey) => match describe_nodes(&survey, |report| progress(report, self.cutoff)) {
+                    unfinished if unfinished.is_empty() => return Ok(survey),
+                    unfinished => unfinished,
+                },
                 Err(_) => {
                     vec![format!("no node serves at {}", self.connection.servers_or_default().join(", "))]
                 }
             };
-            if self.unfinished.is_empty() {
-                return Ok(());
-            }
             if remarked_at.elapsed() >= if self.unfinished == remark { REMARK_GAPS.1 } else { REMARK_GAPS.0 }
             {
                 self.unfinished.iter().for_each(|line| note!("{line}"));
@@ -241,10 +245,10 @@ mod tests {
     #[test]
     fn a_restored_cluster_asks_for_its_archive_although_it_has_no_note_of_a_backup() {
         let founded = Cluster { version: 1_000, ..Cluster::default() };
-        assert!(require_no_backups(&founded).is_ok());
+        assert!(require_no_backups(&founded, false).is_ok() && require_no_backups(&founded, true).is_err());
         for now in [0, 1_800_000_000_000] {
             let restored = Cluster { version: first_version(&founded, now), ..Cluster::default() };
-            assert!(require_no_backups(&restored).is_err());
+            assert!(require_no_backups(&restored, false).is_err());
         }
     }
 }
