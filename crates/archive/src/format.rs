@@ -263,7 +263,7 @@ pub struct Plan {
     /// Damaged extents, whose messages are restored as tombstones.
     #[prost(message, repeated, tag = "11")]
     pub lost_extents: Vec<Blob>,
-    /// The replaced clusters that the operator has named. The restored nodes call only those.
+    /// The replaced clusters that the operator has named. The restored nodes call only those, and whom those have called.
     #[prost(fixed64, repeated, tag = "12")]
     pub named_ids: Vec<u64>,
 }

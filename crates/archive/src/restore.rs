@@ -63,13 +63,14 @@ pub fn restore(archive: &Archive, plan: &Plan, address: &str, data: &Path) -> Re
         return Err(restored_before(plan, address));
     }
 
+    let (named_ids, replaced_addresses) = predecessors(archive, &catalog, plan)?;
     let identity = Identity {
         disk: member.founding_disk,
         secret: rand::random(),
         address: member.address.clone(),
         cluster: Some(plan.cluster.clone()),
-        replaced_addresses: replaced_addresses(archive, &catalog, plan)?,
-        named_ids: plan.named_ids.clone(),
+        replaced_addresses,
+        named_ids,
         ..Identity::default()
     };
 
@@ -93,13 +94,21 @@ pub fn restore(archive: &Archive, plan: &Plan, address: &str, data: &Path) -> Re
     clean_up().and_then(|()| sync_folder(data))
 }
 
-/// Where the archive knows of nodes of the clusters that the operator has named as replaced.
-fn replaced_addresses(archive: &Archive, catalog: &Catalog, plan: &Plan) -> Result<Vec<String>, Error> {
+/// The clusters that the restored nodes must keep calling, and where the archive knows of their nodes. Those are the ones that the
+/// operator has named as replaced, and the ones that those were calling in their turn.
+fn predecessors(archive: &Archive, catalog: &Catalog, plan: &Plan) -> Result<(Vec<u64>, Vec<String>), Error> {
     let (plans, backups) = (archive.plans()?.intact, catalog.backups.iter().flat_map(|it| &it.outline));
+    let (mut ids, mut unvisited) = (BTreeSet::new(), plan.named_ids.clone());
+    while let Some(id) = unvisited.pop() {
+        if ids.insert(id) {
+            unvisited.extend(plans.iter().filter(|it| it.cluster.id == id).flat_map(|it| &it.named_ids));
+        }
+    }
     let clusters = backups.map(|it| &it.cluster).chain(plans.iter().map(|it| &it.cluster));
-    let members = clusters.filter(|it| plan.named_ids.contains(&it.id)).flat_map(|it| &it.members);
+    let members = clusters.filter(|it| ids.contains(&it.id)).flat_map(|it| &it.members);
     let addresses = BTreeSet::from_iter(members.map(|member| member.address.clone()));
-    Ok(addresses.into_iter().filter(|address| plan.cluster.member_at(address).is_none()).collect())
+    let addresses = addresses.into_iter().filter(|address| plan.cluster.member_at(address).is_none());
+    Ok((ids.into_iter().collect(), addresses.collect()))
 }
 
 fn read_claim(unfinished: &Path) -> Option<String> {

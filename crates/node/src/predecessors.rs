@@ -18,7 +18,7 @@ use runnel_tls::Credentials;
 
 use crate::greeting::Greeting;
 
-/// The pause between two calls to one address. A cluster that has just started takes longer than this to serve.
+/// The pause between two calls to one address. A replaced cluster that comes back serves until the next.
 const PAUSE: Duration = Duration::from_millis(500);
 /// The same while a node of any other cluster answers there.
 const STRANGER_PAUSE: Duration = Duration::from_secs(30);

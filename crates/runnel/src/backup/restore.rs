@@ -167,7 +167,7 @@ impl Choice {
             );
             note!(
                 "The new cluster REPLACES cluster {}, whose nodes were at {}. Any of those nodes that meets it stops for \
-                 good, and its clients end. The restored nodes call only the cluster that --replace has named.",
+                 good, and its clients end. The restored nodes call only the cluster that --replace has named, and any that it was calling.",
                 ids.join(", "),
                 nodes.join(", ")
             );

@@ -160,6 +160,23 @@ async fn a_cluster_that_is_restored_elsewhere_stops_the_machines_that_it_has_rep
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_second_restore_goes_on_calling_the_machines_that_the_first_has_replaced() {
+    let mut history = History::begin();
+    history.back_up().await;
+    let flags = replacing(&history).await;
+    history.cluster.kill_all();
+    restore_elsewhere(&history, &flags).await;
+    let folder = history.place.path().join("elsewhere");
+    let identity = runnel_store::Folder::lock(&folder).unwrap().identity().unwrap().unwrap();
+    std::fs::remove_dir_all(folder).unwrap();
+
+    let flags = format!("--replace {:016x} --above 0", identity.cluster.unwrap().id);
+    let address = restore_elsewhere(&history, &flags).await;
+    let _elsewhere = serve_elsewhere(&history, address).await;
+    assert_superseded(&history.cluster, A, &history.cluster.folder(A)).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_restored_cluster_calls_only_the_cluster_that_was_named() {
     let production = History::begin();
     production.back_up().await;
