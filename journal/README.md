@@ -468,3 +468,5 @@ When you add an entry, add one line for it to the list where it belongs.
 - [5135](5135-three-guesses-undone.md) Three guesses about contexts and graphs are undone, since they broke more than they fixed.
 - [5190](5190-forty-machines-before-and-after.md) Forty machines before and after spaced writes and quicker catching up, and what stands in the way.
 - [5199](5199-speed-and-what-was-undone.md) The speed work, the open bugs, the fixes that were undone, and what has had no independent test.
+- [5260](5260-a-copy-is-its-whole-checkpoint.md) A copy is its whole checkpoint: reclaiming goes on beside an export, and only the files' removal waits.
+- [5261](5261-a-backup-of-snapshots-tells-the-cluster.md) A backup of snapshots tells the running cluster, and no design covers one that can't.

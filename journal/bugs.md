@@ -1023,3 +1023,6 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [5155](5155-a-watch-must-not-hold-up-writes.md) A watch held up its client's writes, so its fix was undone.
 - [5130](5130-a-context-came-back-too-eagerly.md) A context came back too eagerly.
 - [5136](5136-an-edited-object-is-not-replaced.md) An object that a tool has edited and replaced is not replaced in a replay.
+- [5262](5262-a-folder-s-mark-held-up-erasure.md) A folder's mark held up erasure during an upgrade.
+- [5263](5263-replaced-machines-serve-until-they-are-called.md) Replaced machines serve until they are called.
+- [5264](5264-small-faults-of-the-console.md) Small faults of the console.

@@ -1,8 +1,7 @@
 //! Answers a backup's [queries](runnel_model::backup) from one checkpoint.
 //!
-//! A backup must not leave out what dies while it runs. So a
-//! running store keeps the checkpoint's view of the index, and neither reclaims nor erases the segments that it lists.
-//! Segments that are written later are reclaimed as usual.
+//! A backup must not leave out what dies while it runs. So a running store keeps the checkpoint's view of the index, and neither
+//! reclaims nor erases the segments that it lists. Segments that are written later are reclaimed as usual.
 
 use std::sync::Arc;
 use std::time::Duration;

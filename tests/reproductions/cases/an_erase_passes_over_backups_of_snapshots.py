@@ -2,7 +2,7 @@
 
 The promise (docs/operate/erasure.md): if the cluster has backups, the command needs --archive or --ignore-backups, "so that no restore
 brings the channels back".
-The trigger: all backups are of snapshots, of which the cluster never hears. With CONTROL=1 the backup is of the folders themselves.
+The trigger: all backups are of snapshots, and taken while the cluster is stopped. With CONTROL=1 the backup is of the folders themselves.
 A refused erasure passes.
 """
 

@@ -73,7 +73,7 @@ pub fn run(args: Args, connection: &Connection) -> Result<ExitCode> {
     if is_unannounced && unmarked.is_empty() {
         // A snapshot that can be written looks like the folder itself.
         text += &format!(
-            "\nThe cluster could not be told of this backup, and learns of it when these folders serve again. If they are copies or snapshots, {ERASURE_NEEDS}"
+            "\nThe cluster could not be told of this backup, and learns of it when these folders serve again under this release. If they are copies or snapshots, {ERASURE_NEEDS}"
         );
     }
     connection.answer(text, json)?;

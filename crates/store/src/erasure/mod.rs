@@ -11,7 +11,8 @@
 //!    removes the log's other commands, which name channels. Living messages stay where they are.
 //! 5. If a name has died, it rewrites the index, and waits until the old tables' files have gone. A dead name that the broker has
 //!    yet to let go of takes another pass ([`lingering`]).
-//! 6. It removes the spares and the files that are left for exports, and has the log leave the last segment that was one. A closed segment has no old bytes.
+//! 6. It removes the spares and the files that are left for exports, and has the log leave the last segment that was a spare.
+//!    A closed segment has no old bytes.
 //! 7. It commits the cutoff as `erased_before`. If it has met a [cut](runnel_model::cold) extent with a single key, it commits no
 //!    later time than that shard's `resealed_before`, and another pass follows once its leader has resealed all such extents.
 //!
