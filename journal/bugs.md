@@ -1026,3 +1026,5 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [5262](5262-a-folder-s-mark-held-up-erasure.md) A folder's mark held up erasure during an upgrade.
 - [5263](5263-replaced-machines-serve-until-they-are-called.md) Replaced machines serve until they are called.
 - [5264](5264-small-faults-of-the-console.md) Small faults of the console.
+- [5265](5265-two-builds-restored-one-plan-differently.md) Two builds restored one plan differently.
+- [5266](5266-a-failed-erasure-took-a-living-channel.md) A failed erasure took a living channel out of every backup.

@@ -242,7 +242,8 @@ pub struct Plan {
     /// Only the channels whose names start so are restored.
     #[prost(string, tag = "4")]
     pub prefix: String,
-    /// Formats 6 and 7 left out the channels that these backups lack. Such a plan is refused.
+    /// Formats 6 and 7 left out the channels that these backups lack, and later builds refuse a plan that has any. So a plan with
+    /// `erasures` has the [version of their rules](Names::RULES) here, which keeps out the builds that would select otherwise.
     #[prost(string, repeated, tag = "5")]
     pub later_backups: Vec<String>,
     /// The operator has accepted the loss of `lost_blocks` and `lost_extents`. Any other damage fails a restore.
@@ -257,7 +258,7 @@ pub struct Plan {
     /// The ids of the erasures whose channels every node leaves out, oldest first.
     #[prost(fixed64, repeated, tag = "9")]
     pub erasures: Vec<u64>,
-    /// The backups of the erasures whose names were unknown, and whose channels the operator has let return.
+    /// The backups of the erasures whose names were unknown or which never finished, and whose channels the operator has let return.
     #[prost(string, repeated, tag = "10")]
     pub undone_erasures: Vec<String>,
     /// Damaged extents, whose messages are restored as tombstones.

@@ -7,6 +7,9 @@ use runnel_proto::wire::{Cluster, Topic};
 use crate::format::Names;
 
 impl Names {
+    /// All nodes of a restored cluster must leave out the same channels. Change this whenever [`Names::include`] does.
+    pub const RULES: &str = "names-2";
+
     /// Whether they may cover any channel of a topic. A feed's channels are numbers, which have nothing to do with a user of that
     /// name, so a feed is covered only if it is named itself.
     pub fn cover_topic(&self, cluster: &Cluster, topic: &Topic) -> bool {

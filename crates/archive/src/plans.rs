@@ -13,7 +13,7 @@ use crate::archive::BACKUPS;
 use crate::catalog::Catalog;
 use crate::cold::restore_packs;
 use crate::erasures::Erasures;
-use crate::format::{Home, Plan};
+use crate::format::{Home, Names, Plan};
 use crate::selection::Selection;
 use crate::succession::Predecessors;
 use crate::{Archive, Damage, Error};
@@ -74,6 +74,15 @@ pub fn plan(
             newest.name
         )));
     }
+    let mut interrupted = Vec::from_iter(erased.named.iter().map(|it| it.backup.clone()));
+    interrupted.retain(|name| catalog.unfinished().contains(&name.as_str()));
+    if let Some(name) = interrupted.first().filter(|_| !options.unerase && options.accepted_damage.is_none())
+    {
+        return Err(Error::Refused(format!(
+            "an erasure has named some channels, but its backup {name} was never finished or has lost its manifest. So no later \
+             backup has those of them that lived on. Add --accept-data-loss to leave them all out, or --unerase to bring them all back"
+        )));
+    }
     let Predecessors { replaced, highest_number: highest } =
         Predecessors::find(archive, &catalog, &options, now)?;
     let random_id = || rand::random::<u64>().max(1);
@@ -89,9 +98,13 @@ pub fn plan(
         cluster,
         is_copy: options.replaces.is_empty(),
         prefix: options.prefix,
-        later_backups: Vec::new(),
+        later_backups: Vec::from_iter((!erased.named.is_empty()).then(|| Names::RULES.into())),
         erasures: erased.named.iter().map(|it| it.id).collect(),
-        undone_erasures: if options.unerase { erased.unnamed.clone() } else { Vec::new() },
+        undone_erasures: if options.unerase {
+            [&erased.unnamed[..], &interrupted].concat()
+        } else {
+            Vec::new()
+        },
         accepts_loss,
         lost_blocks: damage.lost_blocks.clone(),
         lost_extents: damage.lost_extents.clone(),

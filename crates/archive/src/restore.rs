@@ -23,7 +23,7 @@ use runnel_store::{Folder, Identity, Loader, Opened, Options, Store};
 use crate::catalog::Catalog;
 use crate::erasures::Erasures;
 use crate::folders::{create_folder, is_ignored, names, sync_folder};
-use crate::format::{Blob, Plan, ShardManifest};
+use crate::format::{Blob, Names, Plan, ShardManifest};
 use crate::selection::Selection;
 use crate::shard_reader::{Item, check_block, read_messages, read_summary};
 use crate::{Archive, Error};
@@ -158,10 +158,10 @@ fn check_plan(archive: &Archive, plan: &Plan) -> Result<(), Error> {
     {
         return refused(format!("has been replaced by plan {}", later.name()));
     }
-    if !plan.later_backups.is_empty() {
+    if !plan.later_backups.iter().eq((!plan.erasures.is_empty()).then_some(Names::RULES)) {
         return refused(
-            "is an earlier release's, and would leave out channels that later backups lack. If its cluster is running, start \
-             this node on an empty folder instead. Otherwise make a new plan"
+            "is an earlier release's, or a later one's, which leaves out other channels. If its cluster is running, start \
+             this node on an empty folder instead. Otherwise make a new plan, and restore every node with the same release"
                 .into(),
         );
     }

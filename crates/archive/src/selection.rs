@@ -33,7 +33,8 @@ impl<'a> Selection<'a> {
         for shard in &mut backup.shards {
             shard.blocks.retain(|block| !plan.lost_blocks.contains(block));
         }
-        let erased = erased.named.into_iter().map(|it| it.names).collect();
+        let heeded = erased.named.into_iter().filter(|it| !plan.undone_erasures.contains(&it.backup));
+        let erased = heeded.map(|it| it.names).collect();
         Ok(Selection { backup, archive, plan, erased })
     }
 

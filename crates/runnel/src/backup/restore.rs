@@ -71,7 +71,7 @@ struct Choice {
     /// Accept a backup that is not the newest. Channels that have been deleted since return, unless an erasure has named them
     #[arg(long)]
     undelete: bool,
-    /// Accept that the channels of an erasure return whose names the archive does not know
+    /// Accept that the channels of an erasure return whose names the archive does not know, or whose backup is unfinished
     #[arg(long)]
     unerase: bool,
     /// Restore what there is of a backup that is incomplete or damaged
@@ -155,7 +155,8 @@ impl Choice {
         };
         let plan = runnel_archive::plan(&archive, &backup, founders, options, now())?;
         if !plan.erasures.is_empty() {
-            note!("The channels that later erasures have named are left out.");
+            let exception = if plan.undone_erasures.is_empty() { "" } else { ", except as follows" };
+            note!("The channels that later erasures have named are left out{exception}.");
         }
         for backup in &plan.undone_erasures {
             note!("warning: what was erased at backup {backup} RETURNS.");

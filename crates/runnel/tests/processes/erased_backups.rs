@@ -189,3 +189,42 @@ async fn a_purge_of_a_topic_of_turns_deletes_their_answers_too() {
     let listed = history.run(index).await.ok();
     assert!(listed.contains("kept") && !listed.contains("secret"), "{listed}");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_erasure_without_its_backup_takes_no_living_channel_unasked() {
+    let mut history = History::begin();
+    history.send(&["chat", "other"], "hello").await;
+    let first = history.back_up().await;
+    history.run("cluster erase --archive archive --channel chat").await.ok();
+    let is_second_manifest = |file: &&std::path::PathBuf| {
+        file.ends_with("manifest") && file.to_string_lossy().contains("backups/000002-")
+    };
+    fs::remove_file(disk::files(&history.archive).iter().find(is_second_manifest).unwrap()).unwrap();
+
+    let flags = format!("--backup {first}");
+    history.cluster.plan_restore(&history.archive, &flags).await.failed(1, "--unerase");
+    history.restore(&format!("{flags} --unerase")).await;
+    assert_eq!(history.channels().await, ["chat", "other"]);
+    history.restore(&format!("{flags} --accept-data-loss")).await;
+    assert_eq!(history.channels().await, ["other"]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_plan_that_leaves_channels_out_is_only_for_builds_that_leave_out_the_same() {
+    let history = History::begin();
+    history.send(&["chat"], "hello").await;
+    let first = history.back_up().await;
+    history.run("cluster erase --archive archive --channel chat").await.ok();
+    history.cluster.plan_restore(&history.archive, &format!("--undelete --backup {first}")).await.ok();
+
+    let location = runnel_archive::Location { path: history.archive.clone(), key: None };
+    let data = history.place.path().join("restored");
+    let restore_as_an_earlier_plan = move || {
+        let archive = runnel_archive::Archive::open(&location).unwrap();
+        let mut plan = archive.plans().unwrap().intact.remove(0);
+        assert!(!std::mem::take(&mut plan.later_backups).is_empty(), "an earlier build would accept it");
+        runnel_archive::restore(&archive, &plan, &plan.cluster.members[0].address, &data)
+    };
+    let refusal = tokio::task::spawn_blocking(restore_as_an_earlier_plan).await.unwrap().unwrap_err();
+    assert!(refusal.to_string().contains("earlier release's"), "{refusal}");
+}
