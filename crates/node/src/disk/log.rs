@@ -57,7 +57,9 @@ impl LogThread {
                 synced(Ok(Synced { end, mark, bytes, opened_at, began_at, ended_at }));
                 background.count_sync(ended_at - began_at);
                 bells.ring();
-                std::thread::sleep(writer.shortest_interval().saturating_sub(ended_at - began_at));
+                std::thread::sleep(
+                    writer.shortest_interval().saturating_sub(ended_at - began_at).max(writer.pause()),
+                );
             }
         })?;
         Ok(LogThread { queue })

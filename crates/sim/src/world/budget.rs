@@ -129,7 +129,9 @@ impl Storage {
             DiskEvent::Write => Task::of(self.writes.front()?, None)?,
             DiskEvent::Chore(Work::Compact) => Task::Merge,
             DiskEvent::Chore(_) => Task::Tidying,
-            DiskEvent::Sync | DiskEvent::TakeRead { .. } | DiskEvent::Report(..) => return None,
+            DiskEvent::Sync | DiskEvent::Paused | DiskEvent::TakeRead { .. } | DiskEvent::Report(..) => {
+                return None;
+            }
         };
         Some((background.admit(task, &self.store, now)?, task))
     }

@@ -159,7 +159,17 @@ impl World {
         let (work, result) = match event {
             DiskEvent::Report(work, done) => {
                 process.storage.is_writing &= !matches!(work, Work::Checkpoint | Work::Import);
+                let pause = process.storage.writer.pause();
+                if work == Work::Sync && !pause.is_zero() {
+                    process.storage.is_pausing = true;
+                    let paused = Event::Disk(id, process.id, DiskEvent::Paused);
+                    self.later(pause, paused);
+                }
                 return done.into_iter().for_each(|done| self.report(id, done));
+            }
+            DiskEvent::Paused => {
+                process.storage.is_pausing = false;
+                return self.start_disk_work(id, Vec::new());
             }
             DiskEvent::Sync => (Work::Sync, self.sync(id, &mut done)),
             DiskEvent::Read(job) => (Work::Read, store.run(job, &mut done)),

@@ -36,6 +36,8 @@ pub struct Trap {
 
 pub enum DiskEvent {
     Sync,
+    /// The log's [pause](LogWriter::pause) has ended.
+    Paused,
     Read(Job),
     Cold(JobId, Box<ColdJob>, Option<Ticket>),
     /// A thread takes the next of the clients' small reads, or of their others.
@@ -54,6 +56,7 @@ pub struct Storage {
     /// The watermark that the last append has asked for.
     pub mark: Mark,
     pub is_syncing: bool,
+    pub is_pausing: bool,
     /// A batch has been sealed, and its write has not been put on the agenda.
     pub must_start_sync: bool,
     /// What would have happened but for a pause, or a disk that hangs.
@@ -78,6 +81,7 @@ impl Storage {
             spaces,
             mark: Mark::default(),
             is_syncing,
+            is_pausing: false,
             must_start_sync: false,
             put_off,
             writer,
@@ -92,6 +96,7 @@ impl Storage {
     /// Seals the open batch, unless it is empty or another is being synced.
     pub fn seal(&mut self) {
         if !self.is_syncing
+            && !self.is_pausing
             && let Some(batch) = self.buffer.log.seal(self.mark)
         {
             self.sealed = Some((batch, std::mem::take(&mut self.buffer.appended)));

@@ -109,11 +109,20 @@ fn an_election_whose_votes_are_lost_is_repeated_as_soon_as_a_hung_disk_recovers(
     });
 }
 
-/// A known issue: the steps of a failover take two syncs each, however slow those are.
 #[test]
-#[should_panic(expected = "nothing is delivered for 10 s with syncs of 2.5s")]
 fn a_killed_leader_is_replaced_in_time_beside_a_very_slow_disk() {
-    for sync in [seconds(1), Duration::from_millis(2_500)] {
+    replace_a_killed_leader_in_time(&[seconds(1), Duration::from_millis(2_500)]);
+}
+
+/// A known issue: a failover takes at least three syncs and the rest of one, however slow those are.
+#[test]
+#[should_panic(expected = "nothing is delivered for 10 s with syncs of 3.5s")]
+fn a_killed_leader_is_replaced_in_time_beside_an_even_slower_disk() {
+    replace_a_killed_leader_in_time(&[Duration::from_millis(3_500)]);
+}
+
+fn replace_a_killed_leader_in_time(syncs: &[Duration]) {
+    for &sync in syncs {
         let setup = |seed| Setup { options: Options::default(), ..Setup::plain(3, seed) };
         play_so_often(1, setup, |world, client| {
             world.sent(client);
@@ -374,4 +383,21 @@ fn keeps_its_shard_beside_a_very_slow_disk(harm: impl Fn(&mut World)) {
         load_for(world, client, seconds(15));
         assert_eq!(term(world, C), before, "the shard has been handed over");
     });
+}
+
+/// The leader's witnesses are late for a moment, but so would any other leader's be.
+#[test]
+fn a_leader_keeps_its_shard_when_both_other_disks_turn_slow() {
+    for (sync, phase) in [490, 900].into_iter().flat_map(|sync| (0..15).map(move |phase| (sync, phase))) {
+        let setup = |_| Setup { options: Options::default(), ..Setup::plain(3, phase) };
+        play_so_often(1, setup, |world, client| {
+            world.sent(client);
+            world.slow_syncs(B, Duration::from_millis(1_500));
+            load_for(world, client, seconds(5) + Duration::from_millis(100 * phase));
+            let before = term(world, A);
+            [B, C].into_iter().for_each(|node| world.slow_syncs(node, Duration::from_millis(sync)));
+            world.run_for(seconds(10));
+            assert_eq!(term(world, C), before, "with syncs of {sync} ms in phase {phase}");
+        });
+    }
 }

@@ -53,6 +53,9 @@ const FRUGAL_INTERVAL: Duration = Duration::from_micros(1_500);
 /// case after a batch that took this long, at fewer bytes a second than any sound disk can write.
 const SLOW_BATCH: Duration = Duration::from_millis(100);
 const SLOW_BYTES_PER_SECOND: f64 = (8 << 20) as f64;
+/// After two batches in a row that took this long, the log pauses for the shorter one's time divided by [`PAUSE_DIVISOR`].
+const CRAWLING_BATCH: Duration = Duration::from_millis(400);
+const PAUSE_DIVISOR: u32 = 32;
 /// While syncs are slow, the filler has room for so many batches like the present one, within a limit.
 const BATCHES_OF_FILLER: usize = 4;
 const MAX_FILLER_BYTES: usize = 16 << 20;
@@ -86,6 +89,8 @@ pub struct LogWriter {
     /// How long a batch has taken, on average.
     average_duration: Duration,
     are_syncs_slow: bool,
+    /// Of the last two batches.
+    durations: [Duration; 2],
     /// The memory of the last batch.
     encoded: Vec<u8>,
     direct: DirectWriter,
@@ -109,6 +114,7 @@ impl LogWriter {
             average_batch_bytes: 0,
             average_duration: FRUGAL_INTERVAL,
             are_syncs_slow: false,
+            durations: Default::default(),
             encoded: Vec::new(),
             direct: DirectWriter::default(),
         }
@@ -130,8 +136,22 @@ impl LogWriter {
         if self.is_frugal() { FRUGAL_INTERVAL } else { Duration::ZERO }
     }
 
+    /// How long after the end of the last write the next batch should be sealed, at the earliest.
+    ///
+    /// What a sync confirms is answered within a round trip: a vote by the leader's first entry, and that by a client's call. On a
+    /// very slow disk the answer would just miss the next batch, and wait for two.
+    pub fn pause(&self) -> Duration {
+        let shorter = self.durations[0].min(self.durations[1]);
+        if self.are_syncs_slow && shorter >= CRAWLING_BATCH {
+            shorter / PAUSE_DIVISOR
+        } else {
+            Duration::ZERO
+        }
+    }
+
     /// Tells the writer how long the last [`LogWriter::write`] took.
     pub fn record_duration(&mut self, took: Duration) {
+        self.durations = [self.durations[1], took];
         let batches = AVERAGED_BATCHES as u32;
         self.average_duration = (self.average_duration * (batches - 1) + took) / batches;
         self.are_syncs_slow = took >= SLOW_BATCH
