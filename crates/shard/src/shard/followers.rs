@@ -38,6 +38,8 @@ const UNSETTLED_PROBATION: Duration = Duration::from_secs(60);
 /// Each handover has all of the shard's clients open it again. So handovers are this far apart, unless
 /// the node is stopping or a disk is in trouble.
 const HANDOVER_GAP: Duration = Duration::from_millis(200);
+/// They are closer if a node would otherwise need longer than this to get its share. Each shard then has less of the load.
+const RETURN_TIME: Duration = Duration::from_secs(15);
 /// A reluctant node hands its shards over this far apart, or closer if it would otherwise need longer than this for all.
 const LEAVING_GAP: Duration = Duration::from_millis(100);
 const LEAVING_TIME: Duration = Duration::from_secs(2);
@@ -210,6 +212,15 @@ impl Followers {
         let heard = self.heard.get(&replica.node()).filter(|heard| heard.replica == replica);
         heard.map_or(0, |heard| heard.members_known_at)
     }
+}
+
+/// How many shards a node leads if all lead as many.
+fn usual_leaders(cx: ReadContext) -> u32 {
+    cx.view.cluster.shards.len().div_ceil(cx.view.cluster.members.len()) as u32
+}
+
+fn handover_gap(cx: ReadContext) -> Duration {
+    HANDOVER_GAP.min(RETURN_TIME / usual_leaders(cx))
 }
 
 impl Shard {
@@ -510,9 +521,9 @@ impl Shard {
         cx.local.counters.handovers += 1;
         (self.followers.handing_over_until, self.followers.handed_over_at) =
             (Some(cx.now + HANDOVER_TIMEOUT + 2 * self.link_delay(cx.read())), cx.now);
-        let usual_leaders = cx.view.cluster.shards.len().div_ceil(cx.view.cluster.members.len()) as u32;
+        let usual_leaders = usual_leaders(cx.read());
         cx.quotas.delay_handovers(match cx.view.health.reluctance() {
-            Reluctance::None => cx.now + HANDOVER_GAP,
+            Reluctance::None => cx.now + handover_gap(cx.read()),
             _ if cx.view.is_only_overburdened => cx.now + RELIEF_GAP,
             // A backlog grows for as long as any shard stays, and makes each later handover slower.
             _ if Duration::from_micros(cx.view.health.input_wait_micros.into()) >= TICK => cx.now,
@@ -720,7 +731,8 @@ impl Shard {
             }
             let earlier = cx.view.cluster.shards.iter().take_while(|shard| shard.id != self.shard.0);
             PROBATION
-                + HANDOVER_GAP * earlier.filter(|shard| shard.nodes.first() == Some(&node.0)).count() as u32
+                + handover_gap(cx)
+                    * earlier.filter(|shard| shard.nodes.first() == Some(&node.0)).count() as u32
         };
         let is_relieved =
             cx.view.is_only_overburdened && !cx.view.health.is_strained() && !cx.view.health.has_high_steal();

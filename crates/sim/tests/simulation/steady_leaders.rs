@@ -166,3 +166,15 @@ fn a_fault_of_any_node_beside_an_early_election_breaks_no_promise() {
         });
     });
 }
+
+#[test]
+fn a_node_gets_its_share_of_very_many_shards_back_in_half_a_minute() {
+    let mut world = World::ready(Setup { shards: 600, options: Options::default(), ..Setup::plain(3, 0) });
+    let led =
+        |world: &World| (1..=600).filter(|&it| world.leader(runnel_proto::ShardId(it)) == Some(C)).count();
+    world.kill(C);
+    world.run_for(seconds(3));
+    world.start(C);
+    world.run_for(seconds(30));
+    assert_eq!(led(&world), 200);
+}
