@@ -369,7 +369,11 @@ impl Node {
         let unsaved = self.checkpoints.work_since(&self.tally, &self.workers.local().counters);
         self.view.disk_load = Load::of(self.tally.unsynced_bytes(), config.backlog_bytes)
             .max(Load::of(unsaved, (8 * config.checkpoint_bytes).max(config.backlog_bytes)));
-        self.view.load = self.view.disk_load.max(Load::of(unapplied, config.backlog_bytes));
+        // If a node dies beside a full one, what is under way must fit into that one's reserve before any commit can follow.
+        let has_full_peer = self.view.peers.all.values().any(|peer| peer.close && peer.health.nearly_full);
+        let is_too_much = has_full_peer && unapplied >= config.backlog_bytes / 2;
+        let least = if is_too_much { Load::High } else { Load::Normal };
+        self.view.load = self.view.disk_load.max(Load::of(unapplied, config.backlog_bytes)).max(least);
         // A pool's channels are in use though nobody holds them. Pools are in every shard, so those that
         // this node leads speak for those that it follows.
         let has_pools = replicas().filter_map(Shard::leader).any(|leader| leader.has_pools());

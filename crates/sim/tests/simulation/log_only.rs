@@ -209,7 +209,7 @@ fn a_new_node_takes_the_place_of_a_dead_one_beside_a_log_only_replica() {
 /// Leaves C behind in four shards, and kills B while sends of so many KiB are under way in each. Requires that the shards
 /// with at most `largest_served` KiB take attaches and deletes 10 s later, and again after their entries have been carried.
 fn die_in_a_burst(backlog_bytes: u64, kibs: [usize; 4], largest_served: usize) {
-    play_a_death_in_a_burst(backlog_bytes, kibs, |world, client, channels| {
+    play_a_death_in_a_burst(backlog_bytes, &[kibs], |world, client, channels| {
         for (channels, pause) in channels.iter().zip([seconds(10), seconds(60)]) {
             world.run_for(pause);
             for (channel, _) in channels.iter().zip(kibs).filter(|&(_, kib)| kib <= largest_served) {
@@ -220,10 +220,10 @@ fn die_in_a_burst(backlog_bytes: u64, kibs: [usize; 4], largest_served: usize) {
     });
 }
 
-/// `afterwards` gets two channels in each shard, which have a message. The burst goes to the first of them.
+/// `afterwards` gets two channels in each shard, which have a message. The burst goes to the first of them, in rounds of so many KiB.
 fn play_a_death_in_a_burst(
     backlog_bytes: u64,
-    kibs: [usize; 4],
+    rounds: &[[usize; 4]],
     afterwards: impl Fn(&mut World, ClientId, &[Vec<Subject>; 2]),
 ) {
     play_crowded(
@@ -245,10 +245,12 @@ fn play_a_death_in_a_burst(
             assert!((1..=4).all(|shard| world.leader(ShardId(shard)) == Some(A)));
             world.leave_free(C, RESERVE);
             world.cut(A, B);
-            for (channel, kib) in channels[0].iter().zip(kibs).filter(|&(_, kib)| kib > 0) {
-                world.send(client, channel, kib << 10);
+            for &kibs in rounds {
+                for (channel, kib) in channels[0].iter().zip(kibs).filter(|&(_, kib)| kib > 0) {
+                    world.send(client, channel, kib << 10);
+                }
+                world.run_for(Duration::from_millis(20));
             }
-            world.run_for(Duration::from_millis(20));
             world.kill(B);
             world.mend(A, B);
 
@@ -280,6 +282,15 @@ fn attach_and_delete(world: &mut World, client: ClientId, subject: &Subject) {
 fn calls_go_on_after_a_death_in_a_burst_of_sends() {
     // This is as much as 40 MiB would be beside the real reserve.
     die_in_a_burst(DISK / 2, [20; 4], 20);
+}
+
+#[test]
+fn calls_go_on_after_a_death_in_a_long_burst_of_small_sends() {
+    play_a_death_in_a_burst(DISK / 2, &[[3; 4]; 12], |world, client, channels| {
+        world.run_for(seconds(10));
+        channels[0].iter().for_each(|channel| attach_and_delete(world, client, channel));
+        world.start(B);
+    });
 }
 
 #[test]
@@ -322,7 +333,7 @@ fn assert_b_s_return_ends_the_wait(world: &mut World, channels: &[Subject]) {
 
 #[test]
 fn a_shard_whose_burst_does_not_fit_says_why_it_waits_and_loses_nothing() {
-    play_a_death_in_a_burst(DISK / 2, [0, 25, 30, 100], |world, client, channels| {
+    play_a_death_in_a_burst(DISK / 2, &[[0, 25, 30, 100]], |world, client, channels| {
         for (channels, pause) in channels.iter().zip([seconds(10), seconds(60)]) {
             world.run_for(pause);
             channels[..3].iter().for_each(|channel| attach_and_delete(world, client, channel));
