@@ -168,15 +168,11 @@ impl Node {
             self.workers.iter().any(|it| it.local.background_lane.due_at().is_some())
                 || self.workers.shards().any(|replica| replica.is_lagging(now));
         // A leader that confirms no writes needs both followers, and may reach only one while they reach each other.
-        // Where slow links or the witnesses' slow disks explain the wait, the next leader would soon wait too, and hand
-        // everything back. TCP may stall for three round trips on such a link.
+        // Where slow links explain the wait, the next leader would soon wait too, and hand everything back.
+        // TCP may stall for three round trips on such a link.
         let witnesses = self.witnessing.witnesses().filter_map(|node| self.view.peers.all.get(&node));
-        let allowance_for = |peer: &Peer| {
-            let has_slow_disk =
-                Duration::from_millis(peer.health.write_wait_millis.into()) >= VERY_SLOW_WRITE;
-            (3 * peer.round_trips.slow_link_allowance()).max(HUNG_WRITE * u32::from(has_slow_disk))
-        };
-        let allowance = witnesses.map(allowance_for).max().unwrap_or_default();
+        let allowance =
+            witnesses.map(|peer| 3 * peer.round_trips.slow_link_allowance()).max().unwrap_or_default();
         let is_unwitnessed =
             !self.witnessing.is_current(now.saturating_sub(allowance)) && now >= self.view.pause_grace_until;
         let doubts_time = self.timekeeping.has_long_doubted(self.view.clock.is_in_doubt(now), now);

@@ -43,6 +43,8 @@ const RETURN_TIME: Duration = Duration::from_secs(15);
 /// A reluctant node hands its shards over this far apart, or closer if it would otherwise need longer than this for all.
 const LEAVING_GAP: Duration = Duration::from_millis(100);
 const LEAVING_TIME: Duration = Duration::from_secs(2);
+/// A node that declines to lead only because writes wait hands no shard to one whose writes wait so much longer.
+const SLOWER_WRITE_MILLIS: u32 = 100;
 /// An overburdened node waits this long to see what each handover has done for it.
 const RELIEF_GAP: Duration = Duration::from_millis(750);
 /// A leader whose input waits this long does not wait for a much calmer node to settle.
@@ -748,6 +750,11 @@ impl Shard {
         };
         // A follower that has yet to apply a change of members would not campaign, and the handover would time out.
         let knows_members = |id| self.followers.members_known_at(id) >= self.state.summary.members_changed_at;
+        // A leader lacks witnesses as soon as their disks turn slow, which is before they decline to lead.
+        let has_slower_disk = |peer: &Peer| {
+            cx.view.is_only_slow
+                && peer.health.write_wait_millis > cx.view.health.write_wait_millis + SLOWER_WRITE_MILLIS
+        };
         let is_fit = |follower: &&Follower| {
             let peer = cx
                 .view
@@ -759,7 +766,9 @@ impl Shard {
                 && is_eligible(follower.id.node())
                 && self.followers.keeps_up(follower.id, now)
                 && (must_go || knows_members(follower.id))
-                && peer.is_some_and(|peer| has_passed_probation(follower.id.node(), peer))
+                && peer.is_some_and(|peer| {
+                    has_passed_probation(follower.id.node(), peer) && !has_slower_disk(peer)
+                })
         };
         // While the shard moves, its preferred leader may have no vote yet. One handover is enough.
         let placed = cx.view.cluster.shard(self.shard).filter(|placed| {
