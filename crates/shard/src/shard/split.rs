@@ -261,7 +261,7 @@ impl Shard {
             let awaits = |node: NodeId| cx.view.peers.all[&node].awaited_copies.contains(&self.shard.0);
             let mut heard =
                 it.all_node_ids().filter(|&node| node != cx.view.node && is_within_reach(node, cx));
-            heard.any(awaits)
+            heard.any(awaits) || !holders.iter().any(|&node| is_within_reach(node, cx))
         };
         !is_known_split(received.end_hash, cx)
             || cluster.shards_on(cx.view.node).filter(is_given_up).any(may_need_copy)
@@ -328,13 +328,7 @@ impl Shard {
     fn must_keep_hashes_from(&self, first_hash: u32, cx: ReadContext) -> bool {
         let me = cx.view.node;
         let is_needed = |it: &wire::Shard| {
-            self.state.summary.covers(it.first_hash)
-                && !self.has_own_copy_without(me, it, cx)
-                && it.all_node_ids().any(|node| {
-                    node != me
-                        && is_within_reach(node, cx)
-                        && cx.view.peers.all[&node].copies.contains(&it.id)
-                })
+            self.state.summary.covers(it.first_hash) && !self.has_own_copy_without(me, it, cx)
         };
         self.keeps_messages_at(first_hash)
             && (!is_known_split(first_hash, cx)
