@@ -98,15 +98,24 @@ fn a_leader_that_is_elected_while_a_split_is_due_catches_its_follower_up() {
 
 /// Leaves C down, with the only intact copy of a message whose shard has been split off since.
 fn split_without_the_last_copy(world: &mut World, client: ClientId) -> Subject {
+    split_after_losing_the_last_copy(world, client, false)
+}
+
+fn split_after_losing_the_last_copy(world: &mut World, client: ClientId, is_only_cut_off: bool) -> Subject {
     let mut names = (0..).map(|number| format!("upper-{number}"));
     let name = names.find(|name| runnel_proto::name::hash(b"", name.as_bytes()) > 1 << 31).unwrap();
     let subject = Subject::new("default", &name);
     world.isolate(B);
     let body = world.stored_body(client, &subject);
     talk(world, client, 3, 16 << 10);
-    world.kill(C);
+    if !is_only_cut_off {
+        world.kill(C);
+    }
     assert!(world.damage_body(A, &body, Damage::Flip));
     world.rejoin(B);
+    if is_only_cut_off {
+        world.isolate(C);
+    }
     world.run_until("B has a tombstone", seconds(30), |world| world.counter(B, "missing_messages") == 1);
     world.ask(client, Operation::SplitShard(SHARD)).unwrap();
     talk(world, client, 25, 100);
@@ -418,6 +427,30 @@ fn a_node_that_has_missed_a_split_helps_the_lower_half_while_the_upper_is_out_of
         assert_status_explains(&world, SHARD, &[(Cause::CatchingUp, C), (Cause::Down, A), (Cause::Down, B)]);
     }
     outcome.expect("the lower half does not serve");
+}
+
+/// Why C waits in that test: it can't tell those faults from these.
+#[test]
+fn a_replica_that_has_missed_a_split_keeps_a_last_copy_while_the_upper_half_is_out_of_reach() {
+    let mut world = World::ready(Setup::plain(7, 0));
+    let client = world.add_client();
+    let subject = split_after_losing_the_last_copy(&mut world, client, true);
+    [A, B].into_iter().for_each(|node| world.cut(node, NodeId(5)));
+    world.ask(client, Operation::DrainNode(A)).unwrap();
+    talk(&mut world, client, 30, 100);
+    let voters = world.replica(NodeId(4), SHARD).unwrap().voters;
+    assert!(voters.contains(&4) && voters.contains(&C.0), "{voters:?}");
+
+    [A, B].into_iter().for_each(|node| world.kill(node));
+    world.rejoin(C);
+    world.run_for(seconds(15));
+    for node in [A, B] {
+        world.mend(node, NodeId(5));
+        world.start(node);
+    }
+    world.run_for(seconds(40));
+    assert_eq!([B, C].map(|node| world.counter(node, "missing_messages")), [0; 2], "the last copy has gone");
+    world.read_all(client, &subject);
 }
 
 /// This seed no longer meets the bug of journal 3011, which is still among the known issues.
