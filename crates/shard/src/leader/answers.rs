@@ -17,8 +17,8 @@ use super::admission::rights::check_room_to_return;
 use super::context::query::{Condition, Query, Wanted};
 use super::context::reply_to::ReplyTo;
 use super::context::timer_queue::Timer;
+use super::delivery::doubtful_reads::awaits_clocks;
 use super::delivery::inspect::describe_channel;
-use super::delivery::pages::awaits_roll_call;
 use super::leading::{HeldBack, Leading};
 use super::upkeep::topics::confirmed_description;
 use crate::state::{Outcome, Recollection, SlotId};
@@ -153,7 +153,9 @@ impl Leading<'_> {
                 self.cx.answer(reply_to.connection, reply_to.number, answer::Kind::Cluster(cluster));
             }
             Query::Refusal(reply_to, error) => self.cx.refuse(reply_to.connection, reply_to.number, error),
-            Query::Page(ref page) if awaits_roll_call(page, &self.cx) => return self.hold_back(query, since),
+            Query::Page(ref page) if awaits_clocks(page, since, &self.cx) => {
+                return self.hold_back(query, since);
+            }
             Query::Page(page) => {
                 self.cx.waited(connection, is_attach);
                 return self.parts.pages.queue(page, &mut self.cx);

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use runnel_client::protocol::Operation;
-use runnel_client::{NodeId, Position, Reply, Start};
+use runnel_client::{Code, NodeId, Position, Reply, Start};
 use runnel_sim::{Chance, ClientId, EPOCH, Setup, World};
 
 use crate::cast::*;
@@ -358,4 +358,37 @@ fn a_read_does_not_begin_early_after_a_death_beside_one_fast_clock() {
     dying.iter().for_each(|&node| story.world.kill(node));
     story.world.run_for(seconds(7));
     assert_eq!(story.first_since(story.true_time()), None, "the message is too old for the read");
+}
+
+/// A shard's three nodes serve, as each other's witnesses, and hear only half of the clocks. Gives the paused nodes too.
+fn three_of_six_members() -> (Story, Vec<NodeId>) {
+    let mut world = World::ready(Setup::plain(6, 0));
+    let client = world.add_client();
+    world.sent(client);
+    let mut absent = world.node_ids();
+    absent.retain(|node| !world.cluster().shard(SHARD).unwrap().nodes.contains(&node.0));
+    for &node in &absent {
+        world.pause(node);
+        world.run_for(seconds(12));
+    }
+    let mut story =
+        Story { world, client, chance: Chance::new(0), leap: 0, longest_delay: 0, sent: Vec::new() };
+    story.send();
+    assert_eq!(story.sent.len(), 1, "the shard serves");
+    story.world.run_for(seconds(2));
+    (story, absent)
+}
+
+#[test]
+fn a_read_is_refused_and_does_not_begin_early_while_half_of_the_clocks_are_unheard() {
+    let (mut story, absent) = three_of_six_members();
+    let (client, time) = (story.client, story.true_time());
+    let read = story.world.call(client, &chat(), None, |it| Operation::Read(it, Start::Since(time), 1));
+    assert_eq!(story.world.outcome(read).map_err(|it| it.code()), Err(Code::Unavailable));
+    assert!(story.first_since(time - 60_000).is_some(), "a read from before the doubt is answered");
+
+    let read = story.world.call(client, &chat(), None, |it| Operation::Read(it, Start::Since(time), 1));
+    absent.into_iter().for_each(|node| story.world.unpause(node));
+    assert!(matches!(story.world.outcome(read), Ok(Reply::Page(page)) if page.messages.is_empty()));
+    story.assert_nothing_is_left_out();
 }

@@ -7,6 +7,7 @@
 //! Only the output differs: a hold pushes each message, and a follow answers with all of them.
 
 pub(super) mod abandonment;
+pub mod doubtful_reads;
 pub(super) mod follows;
 pub(super) mod holders;
 pub(super) mod holds;

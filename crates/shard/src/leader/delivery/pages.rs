@@ -13,6 +13,7 @@ use runnel_proto::limits::PAGE_BYTES;
 use runnel_proto::wire::{Listing, Page, answer, read};
 use runnel_proto::{Code, Error, Position, wire};
 
+use super::doubtful_reads;
 use super::holders::Holders;
 use super::inspect::describe_channel;
 use super::{answer_from_memory, expect_read, not_held, plan_read, sheds_read, start_read, too_late};
@@ -99,15 +100,6 @@ fn listing_start(topic: TopicId, cx: &LeaderContext) -> Began {
     Began { saved_index: cx.state.saved_index(), time: cx.state.summary.time, eras }
 }
 
-/// Whether a read since a time would begin early for a leap of the leader's clock, which the other clocks are about to refute or confirm.
-pub fn awaits_roll_call(page: &PageCall, cx: &LeaderContext) -> bool {
-    let PageKind::Read(_, wire::Read { start: Some(read::Start::Since(time)), .. }) = page.kind else {
-        return false;
-    };
-    cx.view.clock.has_just_leapt(cx.now)
-        && EarlyDates::earliest_date(&cx.state.summary.leap_dates, time) < time
-}
-
 pub fn begin_read(
     reply_to: ReplyTo,
     slot: SlotId,
@@ -118,6 +110,7 @@ pub fn begin_read(
     if !record.exists() {
         return Err(Code::NoSuchChannel.into());
     }
+    doubtful_reads::check_start(&read, &record, cx)?;
     let (oldest, end) = (record.position(record.first()), record.position(record.last));
     let before_leaps = |time| EarlyDates::earliest_date(&cx.state.summary.leap_dates, time);
     let (first, since) = match read.start {
