@@ -141,6 +141,7 @@ impl ServiceWatch {
 
 impl Probe {
     pub fn new(world: &mut World, client: ClientId, subject: Subject) -> Probe {
+        world.probers.push(client);
         let hold = world.insist_on_hold(client, &subject, DEFAULT);
         let (served_at, excused_at) = (world.now(), world.now());
         Probe {

@@ -31,6 +31,8 @@ struct Standing {
     starts: u64,
     /// Enough witnesses have answered its present process.
     has_started: bool,
+    /// Its present process waits for witnesses that are out of its reach, and so casts no vote.
+    lacks_answers: bool,
     could_start_since: Option<Moment>,
     witnessed_since: Option<Moment>,
     absent_since: BTreeMap<NodeId, Moment>,
@@ -61,7 +63,7 @@ impl Obligations {
     pub fn observe(&mut self, conditions: Conditions, cluster: &Cluster, now: Moment) {
         self.conditions = conditions;
         let nodes = cluster.members.iter().map(|member| NodeId(member.id));
-        let provisional = nodes.filter(|&node| may_await_leader(&self.conditions, cluster, node)).collect();
+        let provisional = nodes.filter(|&node| self.may_await_leader(cluster, node)).collect();
         for member in &cluster.members {
             let standing = self.standings.entry(NodeId(member.id)).or_default();
             standing.observe(member, &self.conditions, &provisional, now);
@@ -106,21 +108,23 @@ impl Obligations {
         };
         !nodes.iter().any(reaches_two)
     }
-}
 
-/// Whether a node may be waiting on an empty disk, because one of its shards has no majority without it. One that
-/// is moving may need a majority of its old nodes as well as of its new ones.
-fn may_await_leader(conditions: &Conditions, cluster: &Cluster, node: NodeId) -> bool {
-    let lacks_pair = |mut voters: Vec<NodeId>| {
-        voters.retain(|&other| other != node && conditions.machine(other).writes());
-        !pairs(&voters).any(|[one, other]| reach(conditions, one, other))
-    };
-    let lacks_majority = |shard: &Shard| {
-        lacks_pair(shard.node_ids().collect())
-            || lacks_pair(shard.all_node_ids().filter(|it| !shard.joining.contains(&it.0)).collect())
-    };
-    conditions.machine(node).is_disk_emptied
-        && cluster.shards_on(node).filter(|it| it.id != 0).any(lacks_majority)
+    /// Whether a node may be waiting on an empty disk, because one of its shards has no majority without it. One that
+    /// is moving may need a majority of its old nodes as well as of its new ones.
+    fn may_await_leader(&self, cluster: &Cluster, node: NodeId) -> bool {
+        let conditions = &self.conditions;
+        let is_held_up = |other| self.standings.get(&other).is_some_and(|it| it.lacks_answers);
+        let lacks_pair = |mut voters: Vec<NodeId>| {
+            voters.retain(|&other| other != node && conditions.machine(other).writes() && !is_held_up(other));
+            !pairs(&voters).any(|[one, other]| reach(conditions, one, other))
+        };
+        let lacks_majority = |shard: &Shard| {
+            lacks_pair(shard.node_ids().collect())
+                || lacks_pair(shard.all_node_ids().filter(|it| !shard.joining.contains(&it.0)).collect())
+        };
+        conditions.machine(node).is_disk_emptied
+            && cluster.shards_on(node).filter(|it| it.id != 0).any(lacks_majority)
+    }
 }
 
 fn pairs(nodes: &[NodeId]) -> impl Iterator<Item = [NodeId; 2]> {
@@ -180,6 +184,7 @@ impl Standing {
             let have_all_answered = count(list, |witness| reach(conditions, node, witness)) == list.len();
             2 * count(list, remembers) > list.len() || has_other_half || have_all_answered
         });
+        self.lacks_answers = !self.has_started && !has_answers;
         // An emptied node's first write must reach more than half of its witnesses.
         let is_unblocked =
             !machine.is_disk_bad || witness_lists(member).all(|it| 2 * count(it, records) > it.len());

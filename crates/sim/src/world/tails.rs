@@ -77,6 +77,10 @@ impl World {
 
     /// Most windows are so small, and most waits so short, that a tail makes many calls in its few seconds.
     pub(super) fn maybe_tail(&mut self, client: ClientId, subject: &Subject) {
+        // A send waits behind its own client's read of the bucket, so such a probe would say nothing about its shard.
+        if self.setup.cold_after.is_some() && self.probers.contains(&client) {
+            return;
+        }
         let Tails { chance, open } = &mut self.tails;
         if open.len() >= MOST_AT_ONCE || !chance.one_in(4) {
             return;

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use runnel_check::availability::{Conditions, Judge, Machine};
-use runnel_client::Shard;
 use runnel_client::diagnosis::Diagnosis;
+use runnel_client::{NodeId, Shard};
 use runnel_sim::{Setup, World};
 
 use crate::cast::*;
@@ -95,4 +95,36 @@ fn an_emptied_witness_excuses_a_shard_only_while_a_move_s_old_nodes_have_no_majo
     assert!(!demands_service_beside_an_emptied_witness(true, false));
     assert!(demands_service_beside_an_emptied_witness(true, true));
     assert!(demands_service_beside_an_emptied_witness(false, false));
+}
+
+/// Whether the judge demands service of a shard on nodes 2, 3 and 4. Node 2 is emptied, 5's disk hangs and 6 is down.
+fn demands_service_while_an_emptied_witness_depends_on_node_1(has_node_1_restarted: bool) -> bool {
+    let mut cluster = World::ready(Setup { shards: 2, ..Setup::plain(7, 0) }).cluster().clone();
+    (cluster.shards[1].nodes, cluster.shards[2].nodes) = (vec![2, 3, 4], vec![1, 2, 3]);
+    for (member, witnesses) in
+        cluster.members.iter_mut().zip([[2, 3, 6, 7], [1, 3, 4, 7], [1, 2, 4, 7], [2, 3, 5, 6]])
+    {
+        member.witnesses = witnesses.into();
+    }
+    // Node 4 has only two witnesses left, so it needs the emptied one's records.
+    let sound = whole().machine(A);
+    let machines = (1..=7).map(|node| (NodeId(node), sound)).collect();
+    let mut conditions = Conditions { machines, ..Conditions::default() };
+    let mut judge = Judge::new(conditions.clone(), &cluster, Duration::ZERO);
+    conditions.machines.extend([
+        (NodeId(1), Machine { starts: has_node_1_restarted.into(), ..sound }),
+        (NodeId(2), Machine { is_disk_bad: true, is_disk_emptied: true, starts: 1, ..sound }),
+        (NodeId(5), Machine { is_disk_hung: true, ..sound }),
+        (NodeId(6), Machine { runs: false, ..sound }),
+    ]);
+    (1..30).any(|second| {
+        judge.observe(conditions.clone(), &cluster, seconds(second));
+        judge.judge_service(SHARD.0, Duration::ZERO).is_err()
+    })
+}
+
+#[test]
+fn an_emptied_witness_excuses_a_shard_only_while_the_node_that_it_waits_for_cannot_start() {
+    assert!(!demands_service_while_an_emptied_witness_depends_on_node_1(true));
+    assert!(demands_service_while_an_emptied_witness_depends_on_node_1(false));
 }
