@@ -468,3 +468,6 @@ When you add an entry, add one line for it to the list where it belongs.
 - [5135](5135-three-guesses-undone.md) Three guesses about contexts and graphs are undone, since they broke more than they fixed.
 - [5190](5190-forty-machines-before-and-after.md) Forty machines before and after spaced writes and quicker catching up, and what stands in the way.
 - [5199](5199-speed-and-what-was-undone.md) The speed work, the open bugs, the fixes that were undone, and what has had no independent test.
+- [5201](5201-judges-that-excused-too-much.md) The judges of clocks and of repairs are strict again, and two that demanded too much are mended.
+- [5202](5202-what-two-clocks-cannot-decide.md) Four faults of time that two clocks cannot decide.
+- [5203](5203-the-dependencies-and-their-advisories.md) The dependencies, checked against their advisories.
