@@ -1024,3 +1024,4 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [5130](5130-a-context-came-back-too-eagerly.md) A context came back too eagerly.
 - [5136](5136-an-edited-object-is-not-replaced.md) An object that a tool has edited and replaced is not replaced in a replay.
 - [5200](5200-a-read-began-early-while-half-were-unheard.md) A read since a time began early while half of the members were unheard.
+- [5204](5204-a-log-only-replica-was-never-probed.md) A log-only replica was never sent another entry after it and its leader had restarted.

@@ -244,6 +244,15 @@ impl Consensus {
         self.imply(MessageType::MsgHeartbeatResponse, follower, self.raft.term, 0);
     }
 
+    /// Has the next probe of a follower begin at the log's first entry, though it has confirmed less. It refuses that if it lacks the one before.
+    pub fn probe_from_start(&mut self, follower: ReplicaId) {
+        let first = self.log().base() + 1;
+        if let Some(progress) = self.raft.mut_prs().get_mut(follower.0) {
+            progress.become_probe();
+            progress.next_idx = progress.next_idx.max(first);
+        }
+    }
+
     /// Stops streaming entries to a follower until it has been heard from.
     pub fn unreachable(&mut self, follower: ReplicaId) {
         self.imply(MessageType::MsgUnreachable, follower, 0, 0);

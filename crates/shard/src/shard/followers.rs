@@ -417,6 +417,11 @@ impl Shard {
                     self.consensus.unreachable(replica);
                 }
                 if is_stuck && !report.takes_no_entries {
+                    // A log-only replica gets no transfer, and after a restart it confirms only what it knows to be committed.
+                    if report.has_no_copy && (next..=report.last_index).contains(&self.consensus.log().base())
+                    {
+                        self.consensus.probe_from_start(replica);
+                    }
                     self.consensus.probe(replica);
                 }
             }

@@ -678,3 +678,21 @@ fn a_split_that_needs_a_log_only_replica_says_why_it_waits_and_ends_with_room_or
         });
     }
 }
+
+/// C's last entry is where A's log begins, and C has forgotten that it is committed.
+#[test]
+fn a_log_only_replica_goes_on_after_it_and_its_leader_have_restarted() {
+    play(|world, crowd| {
+        let mut reader = until_log_only(world, crowd, B);
+        reader.commit_one(world);
+        world.kill(C);
+        // A takes a checkpoint meanwhile.
+        world.run_for(seconds(60));
+        world.kill(A);
+        // B is a witness again, but has no room for the transfer that it needs.
+        world.leave_free(B, RESERVE / 4);
+        [A, B, C].into_iter().for_each(|node| world.start(node));
+        reader.commit_one(world);
+        reader.assert_commits_are_kept(world);
+    });
+}
