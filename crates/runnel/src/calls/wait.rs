@@ -161,7 +161,12 @@ impl Look {
             .iter()
             .flat_map(|status| status.replicas.iter().map(|replica| ((replica.shard, status.node), replica)))
             .collect();
-        let applied = cluster.shards.iter().map(|shard| Ok((shard.id, applied(cluster, shard, &replicas)?)));
+        let short_of_cpu =
+            Vec::from_iter(statuses.iter().filter(|it| it.shows("short_of_cpu")).map(|it| it.node));
+        let applied = cluster
+            .shards
+            .iter()
+            .map(|shard| Ok((shard.id, applied(cluster, shard, &replicas, &short_of_cpu)?)));
         let applied = applied.collect::<Result<_, String>>()?;
         // Evening out pauses whenever a node has just come or gone, or its disk is slow.
         if !statuses.iter().any(|status| status.has_nothing_planned) {
@@ -193,16 +198,21 @@ fn applied(
     cluster: &Cluster,
     shard: &Shard,
     replicas: &BTreeMap<(u32, u32), &ReplicaStatus>,
+    short_of_cpu: &[u32],
 ) -> Result<(u64, (u64, u32)), String> {
     let id = shard.id;
     let of = |node: u32| replicas.get(&(id, node)).ok_or(format!("node {node} has no replica of shard {id}"));
     let preferred =
         shard.node_ids().min_by_key(|&node| cluster.is_in_drained_zone(node)).map_or(0, |node| node.0);
-    let leader = of(preferred)?;
-    if leader.role() != ReplicaRole::Leader {
+    // A node that is short of CPU leaves its shards to others for as long as that lasts, which may be up to its host.
+    let may_lead = |&node: &u32| node == preferred || short_of_cpu.contains(&preferred);
+    let leads = |&node: &u32| of(node).is_ok_and(|it| it.role() == ReplicaRole::Leader);
+    of(preferred)?;
+    let Some(leading) = shard.nodes.iter().copied().filter(may_lead).find(leads) else {
         return Err(format!("node {preferred} has not been handed shard {id} yet"));
-    }
-    let mut slowest = (leader.applied_index, preferred);
+    };
+    let leader = of(leading)?;
+    let mut slowest = (leader.applied_index, leading);
     for &node in &shard.nodes {
         let replica = of(node)?;
         if replica.term != leader.term || !leader.voters.contains(&node) {
@@ -211,4 +221,26 @@ fn applied(
         slowest = slowest.min((replica.applied_index, node));
     }
     Ok((leader.applied_index, slowest))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn another_node_may_lead_only_in_the_place_of_one_that_is_short_of_cpu() {
+        let shard = Shard { id: 1, nodes: vec![1, 2, 3], ..Shard::default() };
+        let follower =
+            ReplicaStatus { shard: 1, voters: vec![1, 2, 3], applied_index: 9, ..ReplicaStatus::default() };
+        let (mut leader, mut slow) = (follower.clone(), follower.clone());
+        leader.set_role(ReplicaRole::Leader);
+        slow.set_role(ReplicaRole::Follower);
+        slow.applied_index = 7;
+        let replicas = BTreeMap::from([((1, 1), &slow), ((1, 2), &leader), ((1, 3), &slow)]);
+        let look = |short_of_cpu: &[u32]| applied(&Cluster::default(), &shard, &replicas, short_of_cpu);
+        assert_eq!(look(&[1]), Ok((9, (7, 1))));
+        for others in [&[][..], &[3]] {
+            assert_eq!(look(others), Err("node 1 has not been handed shard 1 yet".into()));
+        }
+    }
 }
