@@ -1,7 +1,7 @@
 """An A2A replica is at its quota of stored bytes for 25 s. Meanwhile it accepts a message, and its agent does the work.
 
-docs/build/adapters.md: "A running task waits through an outage, a quota, a full disk or an expired token, however long, and so does the
-caller that sent its message. It is running from the moment that a replica accepts the message."
+The promise (docs/reference/applications.md): a task waits through a quota from the moment that a replica accepts its message.
+So does its caller, for up to the client's `timeout`, which is a minute here.
 """
 
 # CONTROL=1 sends the message to a task that exists.
@@ -15,7 +15,7 @@ from verdict import judge
 
 cluster = Cluster(3, shards=1, secure=True)
 token = sh(f"cd {cluster.root} && '{BIN}' token create agents --send --consume --topic streams").strip()
-os.environ.update(cluster.access, RUNNEL_TOKEN=token)
+os.environ.update(cluster.access, RUNNEL_TOKEN=token, CLIENT_TIMEOUT="60")
 [url] = start_replicas(cluster, 1)
 earlier = send(url, "hello")
 cluster.cli("topic", "set", "streams", "--quota-stored-bytes", 100, check=True)

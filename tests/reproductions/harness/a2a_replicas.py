@@ -37,7 +37,8 @@ async def serve(servers, expires=None):
             await TaskUpdater(queue, context.task_id, context.context_id).cancel()
 
     logging.disable(logging.CRITICAL)
-    store = RunnelTaskStore(runnel.Client(servers), expires=expires and float(expires))
+    client = runnel.Client(servers, timeout=float(os.environ.get("CLIENT_TIMEOUT", "10")))
+    store = RunnelTaskStore(client, expires=expires and float(expires))
     listener = socket.create_server(("127.0.0.1", 0))
     card = AgentCard(name="Asker", capabilities=AgentCapabilities(streaming=True))
     handler = RunnelRequestHandler(Agent(), store, card, event_stream=RunnelTaskEventStream(store))
