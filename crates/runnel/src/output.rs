@@ -70,7 +70,10 @@ pub fn printable(bytes: &[u8]) -> String {
     let mut text = String::new();
     for chunk in bytes.utf8_chunks() {
         for character in chunk.valid().chars() {
-            if character.is_control() {
+            // These turn the rest of the line round, which may be another user's text or the command's own.
+            if character.is_control()
+                || matches!(character, '\u{202a}'..='\u{202e}' | '\u{2066}'..='\u{2069}')
+            {
                 text.extend(character.escape_default());
             } else {
                 text.push(character);
@@ -88,5 +91,6 @@ mod tests {
     #[test]
     fn control_characters_and_stray_bytes_are_escaped() {
         assert_eq!(printable(b"caf\xc3\xa9 \"x\"\n\x1b[2J\xff"), r#"café "x"\n\u{1b}[2J\xff"#);
+        assert_eq!(printable("a\u{202e}b\u{2067} שלום".as_bytes()), r"a\u{202e}b\u{2067} שלום");
     }
 }

@@ -68,7 +68,7 @@ pub struct Settings {
     // This lets a single node serve after a restart without an operator. It is off beside --join and --peers, because a
     // disk that knows of no other node may be a copy from before the cluster grew, and would acknowledge what is then lost.
     // Turn it on for a node that is to stay the only one (journal 1330).
-    /// This is the cluster's only node: it serves at once, and admits no other. Implied without --join and --peers
+    /// This is the cluster's only node: it waits for no other, and admits none. Implied without --join and --peers
     #[arg(long, env = "RUNNEL_ALONE", value_parser = parse_switch)]
     pub alone: bool,
     /// The cluster's id, as `runnel cluster status` shows it. The node then starts on no other cluster's folder, and joins
