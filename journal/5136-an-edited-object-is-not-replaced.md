@@ -1,6 +1,6 @@
 # 5136. An object that a tool has edited and replaced is not replaced in a replay
 
-**Found by** `test_changes_model.py`, after [5135](5135-three-guesses-undone.md). A tool marks a cart as paid, moves it to `order` and puts an empty one in its place. The replay has the order, and the old cart too. `12d643ee` does the same. **It is open.**
+**Found by** `test_changes_model.py`, after [5135](5135-three-guesses-undone.md). A tool marks a cart as paid, moves it to `order` and puts an empty one in its place. The replay has the order, and the old cart too. `12d643ee` does the same. [5360](5360-a-place-is-judged-as-its-step-found-it.md) has fixed it.
 
 **Cause.** The digest of a replaced object is taken when the step ends, so it has the step's own edit, which a new context lacks. That fits 160 of the 163 seeds that fail.
 In the other three a list does not match, probably because an earlier change of the same step has edited an object in it.

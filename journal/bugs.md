@@ -1023,3 +1023,4 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [5155](5155-a-watch-must-not-hold-up-writes.md) A watch held up its client's writes, so its fix was undone.
 - [5130](5130-a-context-came-back-too-eagerly.md) A context came back too eagerly.
 - [5136](5136-an-edited-object-is-not-replaced.md) An object that a tool has edited and replaced is not replaced in a replay.
+- [5360](5360-a-place-is-judged-as-its-step-found-it.md) An edited object was not replaced, since its place was judged too late.

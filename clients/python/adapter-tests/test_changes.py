@@ -203,3 +203,13 @@ def test_a_shared_object_s_large_change_hides_no_other() -> None:
     first, second = {"cache": cache, "card": "old"}, {"cache": cache, "card": "old"}
     changes_of(second).restore([stored(changes_of(first), change)])
     assert second["card"] == "new"
+
+
+def test_a_shared_object_that_a_step_has_edited_and_dropped_is_dropped() -> None:
+    def check_out() -> None:
+        cart["paid"], first["cart"] = True, None
+
+    cart: dict[str, bool] = {}
+    first, second = dict[str, Any](cart=cart), {"cart": cart}
+    changes_of(second).restore([stored(changes_of(first), check_out)])
+    assert (second, cart) == ({"cart": None}, {"paid": True})

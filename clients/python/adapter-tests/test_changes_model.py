@@ -11,7 +11,7 @@ from typing import Any
 
 import pytest
 
-from runnel.adapters import _changes, _objects
+from runnel.adapters import _objects
 from runnel.adapters._changes import Changes
 from runnel.turns import Turn
 
@@ -85,13 +85,5 @@ def replay_after_each_step(seed: int) -> None:
 
 
 @pytest.mark.parametrize("seed", range(300))
-def test_a_step_s_changes_have_all_data_and_all_links(seed: int, monkeypatch: pytest.MonkeyPatch) -> None:
-    """Turns share nothing here, so every change is due. The next test leaves that judgement to the replay."""
-    monkeypatch.setattr(_changes, "_is_as_found", lambda *_: True)
+def test_a_replayed_context_has_the_same_data_and_the_same_objects_twice(seed: int) -> None:
     replay_after_each_step(seed)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see docs/known-issues.md")
-def test_a_replayed_context_has_the_same_data_and_the_same_objects_twice() -> None:
-    for seed in range(300):
-        replay_after_each_step(seed)

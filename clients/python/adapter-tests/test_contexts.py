@@ -313,3 +313,20 @@ async def test_each_of_two_runs_gets_its_own_context_back(how: str, turns: Turns
         2,
     )
     assert contexts == {name: {"id": "the tool's", "notes": ["first"]} for name in "ab"}
+
+
+@both
+async def test_an_object_that_a_tool_edits_and_then_replaces_is_replaced(
+    framework: Any, turns: Turns
+) -> None:
+    def context() -> Any:
+        contexts.append({"cart": {"pen": 1}})
+        return contexts[-1]
+
+    def check_out(it: Any) -> None:
+        it["cart"]["paid"] = True
+        it["order"], it["cart"] = it["cart"], {}
+
+    contexts: list[Any] = []
+    await approve_all(turns, changing(framework, context, check_out))
+    assert contexts[-1] == {"cart": {}, "order": {"pen": 1, "paid": True}}

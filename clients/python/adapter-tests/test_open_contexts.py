@@ -51,20 +51,3 @@ async def test_an_object_from_a_list_that_differs_in_each_attempt_stays_one(turn
         turns, changing(openai, context, lambda it: it.update(chosen=it["all"][0]), edit_chosen)
     )
     assert contexts[-1]["all"][0].card.endswith("edited")
-
-
-@both
-async def test_an_object_that_a_tool_edits_and_then_replaces_is_replaced(
-    framework: Any, turns: Turns
-) -> None:
-    def context() -> Any:
-        contexts.append({"cart": {"pen": 1}})
-        return contexts[-1]
-
-    def check_out(it: Any) -> None:
-        it["cart"]["paid"] = True
-        it["order"], it["cart"] = it["cart"], {}
-
-    contexts: list[Any] = []
-    await approve_all(turns, changing(framework, context, check_out))
-    assert contexts[-1] == {"cart": {}, "order": {"pen": 1, "paid": True}}

@@ -48,22 +48,23 @@ class Changes:
         """Takes stored results of steps. It does not matter how often it is given one."""
         for result in _in_order(results):
             links = []
-            for change in result["changes"]:
-                path = json.dumps(change["path"])
-                if self._applied.get(path, -1) < result["order"] and self._apply(
-                    change, path in self._applied
-                ):
-                    self._applied[path] = result["order"]
-                    links += change.get("links", [])
+            # All are judged first, since one place may hold an object that another's change edits.
+            for change in [it for it in result["changes"] if self._is_due(it, result["order"])]:
+                self._apply(change)
+                self._applied[json.dumps(change["path"])] = result["order"]
+                links += change.get("links", [])
             for path, source in links:
                 self._link(_decoded(path), _decoded(source))
 
-    def _apply(self, change: Json, is_own: bool) -> bool:
+    def _is_due(self, change: Json, order: int) -> bool:
+        if (applied := self._applied.get(json.dumps(change["path"]))) is not None:
+            return applied < order
+        # Turns may share any other value than the step found, which then has their changes.
+        return _is_as_found(self._context, change)
+
+    def _apply(self, change: Json) -> None:
         path = _decoded(change["path"])
         *owners, current = _objects.along(self._context, path)
-        if not (is_own or _is_as_found(owners, current, change)):
-            # The step found another value. Turns may share this one, which then has their changes.
-            return False
         if not _has_place(owners):
             raise _values.Unstorable(f"the run's context has no place for a stored change of {path}")
         if "lost" in change:
@@ -78,7 +79,6 @@ class Changes:
             _objects.refill(current, value)
         else:
             _objects.put(self._context, path, value)
-        return True
 
     def _link(self, path: Path, source: Path) -> None:
         copy, (*owners, original) = (
@@ -131,8 +131,10 @@ def _has_place(owners: list[Any]) -> bool:
     return not owners or _objects.members_of(owners[-1]) is not None
 
 
-def _is_as_found(owners: list[Any], current: Any, change: Json) -> bool:
-    return _has_place(owners) and change.get("before") == digest_of(current)
+def _is_as_found(context: Any, change: Json) -> bool:
+    """An object that was saved, or outlasts the attempt, has the edits that the step made in it."""
+    *owners, current = _objects.along(context, _decoded(change["path"]))
+    return _has_place(owners) and digest_of(current, context) in (change.get("before"), change.get("dropped"))
 
 
 def _keep_elements(current: Any, copies: Any, kept: list[int | None]) -> None:

@@ -1,9 +1,10 @@
 """Says as JSON how an application's context differs from what it was.
 
 A change has a `path`, and a `value` unless that was deleted, or else says why it is `lost`. `before` is a
-digest of what was there. It `rebinds` unless the same collection has been changed. Each of its `links` has a
-path inside the value, and another path that leads to the same object. A list's `kept` has its former length,
-and then each object's former index, or null if it is new or another object has been put inside it.
+digest of what was there when the step began. If the step has also edited that object, `dropped` is its digest
+at the end. A change `rebinds` unless the same collection has been changed. Each of its `links` has a path
+inside the value, and another path that leads to the same object. A list's `kept` has its former length, and
+then each object's former index, or null if it is new or another object has been put inside it.
 """
 
 from __future__ import annotations
@@ -49,11 +50,12 @@ class _Pair:
 class Snapshot:
     """Reads each object once, however many others refer to it."""
 
-    def __init__(self, context: Any) -> None:
+    def __init__(self, context: Any, part: Any = ABSENT) -> None:
+        """With `part`, it reads only that value of the context."""
         self._context = context
         self._made: dict[int, _Node] = {}
         self._due: list[dict[Any, Any]] = []
-        self._root = self._node_of(context)
+        self._root = self._node_of(context if part is ABSENT else part)
         while self._due:
             members = self._due.pop()
             members.update({key: self._node_of(it) for key, it in members.items() if type(it) not in ATOMS})
@@ -79,7 +81,7 @@ class Snapshot:
         """Those since this snapshot was made."""
         last = Snapshot(self._context)
         pairs = _differing(_Pair(self._root, last._root, []))
-        changes = _without_resources([(it, _change(it)) for it in pairs])
+        changes = _without_resources([(it, _change(it, self._context)) for it in pairs])
         last._link([(pair, it) for pair, it in changes if "value" in it])
         return _within_limit([it for _, it in changes])
 
@@ -145,15 +147,17 @@ def _differing(first: _Pair) -> Iterator[_Pair]:
             for key in before.members | after.members:
                 values = before.members.get(key, ABSENT), after.members.get(key, ABSENT)
                 if values[0] is not values[1]:
-                    old, new = (it if type(it) is _Node else _Node(it, None, digest_of(it)) for it in values)
+                    old, new = (_as_node(it) for it in values)
                     due.append(_Pair(old, new, [*pair.path, key], [*pair.owners, after.value]))
 
 
-def _change(pair: _Pair) -> Json:
+def _change(pair: _Pair, context: Any) -> Json:
     before, after = pair.before, pair.after
-    change: Json = {"path": [], "before": before.digest or digest_of(before.value)}
+    change: Json = {"path": [], "before": _digest(before)}
     if before.value is not after.value:
         change["rebinds"] = True
+        if (dropped := digest_of(before.value, context)) != change["before"]:
+            change["dropped"] = dropped
     elif any(type(it) not in ATOMS for it in before.elements):
         change["kept"] = [len(before.elements), *_former_indexes(before, after)]
     try:
@@ -214,5 +218,31 @@ def _encoded(path: Path) -> list[Any]:
     return [*map(_values.encode, path)]
 
 
-def digest_of(value: Any) -> str:
-    return "absent" if value is ABSENT else digest(json.dumps(_values.fingerprint(value)))
+def digest_of(value: Any, context: Any) -> str:
+    """That of one of the context's values, as it is now."""
+    is_atom = value is ABSENT or type(value) in ATOMS
+    return _digest(_as_node(value) if is_atom else Snapshot(context, value)._root)
+
+
+def _as_node(member: Any) -> _Node:
+    if type(member) is _Node:
+        return member
+    tree = _values.fingerprint(member)
+    return _Node(member, None, "absent" if member is ABSENT else digest(json.dumps(tree)))
+
+
+def _digest(root: _Node) -> str:
+    """That of a value as its snapshot has it, whatever has been changed in it since."""
+    if root.digest is not None:
+        return root.digest
+    nodes, numbers, rows = [root], {id(root): 0}, list[Any]()
+    for node in nodes:
+        row: list[Any] = [type(node.value).__qualname__]
+        for key, member in (node.members or {}).items():
+            if type(member) is _Node and id(member) not in numbers:
+                numbers[id(member)] = len(nodes)
+                nodes.append(member)
+            content = [numbers[id(member)]] if type(member) is _Node else _values.fingerprint(member)
+            row.append([_values.fingerprint(key), content])
+        rows.append(node.digest or row)
+    return digest(json.dumps(rows))
