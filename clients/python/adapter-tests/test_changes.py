@@ -213,3 +213,13 @@ def test_a_shared_object_that_a_step_has_edited_and_dropped_is_dropped() -> None
     first, second = dict[str, Any](cart=cart), {"cart": cart}
     changes_of(second).restore([stored(changes_of(first), check_out)])
     assert (second, cart) == ({"cart": None}, {"paid": True})
+
+
+@pytest.mark.parametrize("member", [None, "documents"])
+def test_many_changes_that_are_too_large_together_are_refused(member: str | None) -> None:
+    first: dict[Any, Any] = {"documents": {}}
+    found = dict.fromkeys(range(3000), 100 * "x")
+    result = stored(changes_of(first), lambda: first.get(member, first).update(found))
+    assert len(json.dumps(result)) < 256 << 10
+    with pytest.raises(_values.Unstorable, match="too large to be stored"):
+        changes_of({"documents": {}}).restore([result])

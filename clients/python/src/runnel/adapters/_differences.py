@@ -10,7 +10,6 @@ then each object's former index, or null if it is new or another object has been
 from __future__ import annotations
 
 import contextlib
-import itertools
 import json
 from collections import deque
 from collections.abc import Iterator
@@ -25,6 +24,8 @@ Json = dict[str, Any]
 
 # A step may have about 1 MiB, most of which is for the tool's result.
 _MAX_BYTES = 224 << 10
+# So many of the members that do not fit are named. One that a replay lacks is enough to fail it.
+_MAX_LOST = 32
 
 
 @dataclass(slots=True)
@@ -200,18 +201,20 @@ def _within_limit(changes: list[Json]) -> list[Json]:
     groups: dict[str, list[Json]] = {}
     for change in changes:
         groups.setdefault(json.dumps(change["path"][:1]), []).append(change)
-    kept, room = list[Json](), _MAX_BYTES
+    kept, lost, room = list[Json](), list[Json](), _MAX_BYTES
     for group in sorted(groups.values(), key=lambda it: len(json.dumps(it))):
         room -= len(json.dumps(group))
-        kept += group if room >= 0 else [_as_too_large(group)]
-    return kept if len(json.dumps(kept)) <= _MAX_BYTES + 4096 else [_as_too_large(changes)]
+        if room >= 0:
+            kept += group
+        else:
+            lost.append(_as_too_large(group[0]))
+    return kept + lost[:_MAX_LOST]
 
 
-def _as_too_large(changes: list[Json]) -> Json:
-    columns = zip(*(it["path"] for it in changes), strict=False)
-    path = [keys[0] for keys in itertools.takewhile(lambda keys: keys.count(keys[0]) == len(keys), columns)]
-    own = {name: it for name, it in changes[0].items() if len(changes) == 1 and name in ("before", "rebinds")}
-    return own | {"path": path, "lost": "the step's changes are too large to be stored"}
+def _as_too_large(change: Json) -> Json:
+    """It stands for its group. A replay that finds its place as the step did lacks them all."""
+    own = {name: it for name, it in change.items() if name in ("path", "before", "dropped", "rebinds")}
+    return own | {"lost": "the step's changes are too large to be stored"}
 
 
 def _encoded(path: Path) -> list[Any]:
