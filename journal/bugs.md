@@ -1025,3 +1025,4 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [5136](5136-an-edited-object-is-not-replaced.md) An object that a tool has edited and replaced is not replaced in a replay.
 - [5360](5360-a-place-is-judged-as-its-step-found-it.md) An edited object was not replaced, since its place was judged too late.
 - [5361](5361-large-changes-were-dropped-in-silence.md) Many changes that were too large together were dropped in silence.
+- [5362](5362-a-subgraph-s-draft-reached-readers.md) A subgraph's draft reached readers before the graph had kept it.

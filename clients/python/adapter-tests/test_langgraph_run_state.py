@@ -211,6 +211,12 @@ async def test_a_private_model_s_text_keeps_its_place_in_the_answer(turns: Turns
         assert (await ask(turns, "hello"))["text"] == "re hello\n\nBye."
 
 
+async def test_a_subgraph_s_own_text_keeps_its_place_before_a_public_model_s(turns: Turns) -> None:
+    inner = chain(MessagesState, lambda _: {"messages": [AIMessage("Hi.")]}, Shop().graph)
+    async with answering(turns, handler_of(chain(MessagesState, inner))):
+        assert (await ask(turns, "hello"))["text"] == "Hi.\n\nre Hi."
+
+
 async def test_a_private_draft_is_shown_to_whoever_is_asked_about_it(turns: Turns) -> None:
     graph = chain(MessagesState, create_agent(Model(prompts=[])), lambda _: interrupt("Good?") and None)
     async with answering(turns, handler_of(graph)):

@@ -215,6 +215,41 @@ def a_node_that_refuses_a_subgraph_s_answer(world: World) -> Program:
     return program(graph.compile(), LOOK_THEN_LEAK, has_own_history=False)
 
 
+def drafting(world: World, **later: Any) -> Any:
+    """A subgraph whose own code makes a message of what its model has said."""
+
+    async def think(state: Notes) -> Any:
+        return {"summary": (await asker(world)(state))["messages"][0].text}
+
+    def draft(state: Notes) -> Any:
+        return {"messages": [AIMessage(state["summary"])]}
+
+    return chain(Notes, think=think, draft=draft, **later).compile()
+
+
+def withdraw(state: Any) -> Any:
+    if SECRET in (draft := state["messages"][-1]).text:
+        return {"messages": [RemoveMessage(draft.id), AIMessage("I can't say.")]}
+
+
+@PROGRAMS.append
+def a_subgraph_that_withdraws_its_draft(world: World) -> Program:
+    graph = chain(MessagesState, inner=drafting(world, guard=withdraw))
+    return program(graph.compile(), {"main": [[f"It is {SECRET}."]]})
+
+
+@PROGRAMS.append
+def a_subgraph_that_refuses_its_draft(world: World) -> Program:
+    graph = chain(MessagesState, inner=drafting(world, guard=lambda state: refuse(state)))
+    return program(graph.compile(), {"main": [[f"It is {SECRET}."]]})
+
+
+@PROGRAMS.append
+def a_node_that_withdraws_a_subgraph_s_draft(world: World) -> Program:
+    graph = chain(MessagesState, inner=drafting(world), guard=withdraw)
+    return program(graph.compile(), {"main": [[f"It is {SECRET}."]]})
+
+
 class Deltas(TypedDict):
     messages: Annotated[
         list[Any], DeltaChannel(lambda old, writes: add_messages(old, [it for new in writes for it in new]))

@@ -57,8 +57,9 @@ class Answer(BaseCallbackHandler):
         self._scopes: dict[UUID | None, _Scope] = {}
         self._task_scopes: dict[str, _Scope] = {}
         self._written = Written(earlier_ids)
-        # The ids of the tasks in which a model has run whose tokens readers do not get.
+        # The ids of the tasks in which a model has run whose tokens readers do not get, and do get.
         self._private_tasks: set[str] = set()
+        self._public_tasks: set[str] = set()
         # Whether an earlier attempt has found the graph's end, so that nothing need be shown before that.
         self.awaits_end = False
         # The text and the reasoning of the models' calls that are still streaming.
@@ -105,8 +106,10 @@ class Answer(BaseCallbackHandler):
         scope = self._task_scopes.get(task, _Scope())
         return None if scope.is_hidden and scope.tasks else list(scope.tasks)
 
-    def has_private_model(self, task: str) -> bool:
-        return task in self._private_tasks
+    def is_private(self, task: str) -> bool:
+        """Whether the task's texts must wait. A subgraph's are not the graph's until it has kept them."""
+        is_inner = bool(self._task_scopes.get(task, _Scope()).tasks)
+        return task in self._private_tasks or (is_inner and task not in self._public_tasks)
 
     def take_writes(self, entry: dict[str, Any], values: list[Any]) -> None:
         """`entry` is the saver's."""
@@ -178,8 +181,8 @@ class Answer(BaseCallbackHandler):
 
     def on_chat_model_start(self, *_: Any, **call: Any) -> None:
         self._enter(False, **call)
-        if not (scope := self._scopes[call["run_id"]]).is_public:
-            self._private_tasks.update(scope.tasks)
+        scope = self._scopes[call["run_id"]]
+        (self._public_tasks if scope.is_public else self._private_tasks).update(scope.tasks)
 
     def on_tool_start(self, *_: Any, **call: Any) -> None:
         """What a model says inside a tool is that tool's result."""

@@ -1,8 +1,8 @@
 """Says which of the messages that a graph's nodes have written are its answer, and which may be shown yet.
 
-An answer can only grow, and any later node may be a guardrail. So what a private model has written waits
-until the graph waits or ends. A message with calls must be shown before they run, so it waits only for the
-`after_model` hooks of its agent.
+An answer can only grow, and any later node may be a guardrail. So what a private model or a subgraph has
+written waits until the graph waits or ends. A message with calls must be shown before they run, so it waits
+only for the `after_model` hooks of its agent.
 """
 
 from __future__ import annotations
@@ -30,7 +30,8 @@ class Task:
     namespace: str
     # The ids of the tasks that it is inside of, outermost first.
     within: list[str]
-    has_private_model: bool
+    # Whether its texts wait until the graph waits or ends.
+    is_private: bool
     # The names of its graph's nodes.
     nodes: Collection[str]
 
@@ -141,7 +142,7 @@ def _entry_of(task: Task, message: BaseMessage, before: Entry | None) -> Entry:
     if isinstance(message, AIMessage):
         hooks = ".after_model" if entry.calls else (".after_model", ".after_agent")
         entry.awaits_hooks = any(it.endswith(hooks) for it in task.nodes)
-        entry.is_held = not entry.calls and (before.is_held if before else task.has_private_model)
+        entry.is_held = not entry.calls and (before.is_held if before else task.is_private)
         if before and before.task.namespace == task.namespace:
             entry.awaits_hooks &= before.awaits_hooks
     return entry
