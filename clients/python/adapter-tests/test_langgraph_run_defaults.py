@@ -203,3 +203,72 @@ async def test_a_retried_node_is_given_its_stored_step(turns: Turns) -> None:
     )
     async with answering(turns, handler_of(graph.add_edge(START, "pay").compile())):
         assert ((await ask(turns, "hello"))["text"], len(payments)) == ("paid", 1)
+
+
+async def test_the_retry_of_a_node_with_a_timeout_waits_for_no_other_node(turns: Turns) -> None:
+    tries, has_retried = [], asyncio.Event()
+
+    async def flaky(_: Any) -> None:
+        tries.append(None)
+        if len(tries) == 1:
+            raise ConnectionError
+        has_retried.set()
+
+    async def pay(_: Any) -> None:
+        await has_retried.wait()
+
+    policy = RetryPolicy(initial_interval=0, jitter=False)
+    graph = StateGraph(MessagesState).add_node(flaky, retry_policy=policy, timeout=3600).add_node(pay)
+    async with answering(turns, handler_of(graph.add_edge(START, "flaky").add_edge(START, "pay").compile())):
+        await ask(turns, "hello")
+
+
+@pytest.mark.parametrize("place", ["node", "node with a timeout", "task"])
+async def test_a_429_repeats_no_effect_that_runs_beside_its_request(turns: Turns, place: str) -> None:
+    payments, has_paid, model = [], asyncio.Event(), Model(prompts=[])
+
+    async def limit(_: Any) -> None:
+        if len(model.prompts) == 1:
+            await has_paid.wait()
+            raise HttpError(429)
+
+    async def write(_: Any) -> None:
+        await model.ainvoke("hello")
+
+    async def pay(_: Any) -> None:
+        payments.append(None)
+        has_paid.set()
+        # LangGraph would have cancelled this long before the broker has answered so often.
+        for _ in range(20):
+            await turns.read("c")
+
+    async def both(_: Any) -> None:
+        await asyncio.gather(task(write)(None), task(pay)(None))
+
+    model.hook, timeout = limit, None if place == "node" else 3600
+    graph = StateGraph(MessagesState).add_node(write, timeout=timeout).add_node(pay, timeout=timeout)
+    graph.add_edge(START, "write").add_edge(START, "pay")
+    async with answering(
+        turns, handler_of(chain(MessagesState, both) if place == "task" else graph.compile())
+    ):
+        assert ((await ask(turns, "hello"))["attempt"], len(payments)) == (2, 1)
+
+
+async def test_a_node_that_times_out_lets_the_others_end(turns: Turns) -> None:
+    has_timed_out = asyncio.Event()
+
+    async def hang(_: Any) -> None:
+        try:
+            await asyncio.Event().wait()
+        finally:
+            has_timed_out.set()
+
+    async def pay(_: Any) -> Any:
+        await has_timed_out.wait()
+        for _ in range(20):
+            await turns.read("c")
+        return {"messages": [AIMessage("paid")]}
+
+    graph = StateGraph(MessagesState).add_node(hang, timeout=1).add_node(pay)
+    async with answering(turns, handler_of(graph.add_edge(START, "hang").add_edge(START, "pay").compile())):
+        assert (await ask(turns, "hello", "failed"))["text"] == "paid"

@@ -3,41 +3,29 @@
 LangGraph would cancel them at once. They would then run again after a postponement, and a tool that has had
 its effect would be missing from a failed turn. Nothing tells a slow node from one that waits for the failed
 one's work, so the wait has a limit. The turn then fails, and is not postponed.
+
+A callback hears of each try's error, and not of a node's last. So the function in which LangGraph runs a
+task, with its retries and its timeout, is wrapped. It acts as before outside `run` (journal 5363).
 """
 
 from __future__ import annotations
 
 import asyncio
-import sys
-import traceback
-from collections.abc import Sequence
-from dataclasses import dataclass
+import functools
+from collections.abc import Awaitable
 from typing import Any
 from uuid import UUID
 
 from langchain_core.callbacks import BaseCallbackHandler
 from langgraph.errors import GraphBubbleUp
-from langgraph.pregel._retry import _should_retry_on, arun_with_retry
-from langgraph.types import RetryPolicy
+from langgraph.pregel import _runner
+from langgraph.types import PregelExecutableTask
 
 from ..turns import Turn
 from ..turns._attempt import log
 
-
-@dataclass
-class _Try:
-    # The node's graph and step.
-    step: object
-    # Set once the node has failed for good, or has returned to that graph. All its tries share it.
-    ended: asyncio.Event
-    # The turn's steps that had begun before it.
-    earlier_steps: set[str]
-    policies: Sequence[RetryPolicy]
-    earlier_tries: int
-
-    def is_retried(self, error: Exception) -> bool:
-        policy = next((it for it in self.policies if _should_retry_on(it, error)), None)
-        return policy is not None and self.earlier_tries + 1 < policy.max_attempts
+# The key under which a run's `configurable` has its `Siblings`.
+SIBLINGS = "__runnel_siblings"
 
 
 class Siblings(BaseCallbackHandler):
@@ -47,45 +35,68 @@ class Siblings(BaseCallbackHandler):
 
     def __init__(self, turn: Turn, patience: float) -> None:
         self._turn = turn
-        self._loop, self._patience = asyncio.get_running_loop(), patience
+        self.loop, self._patience = asyncio.get_running_loop(), patience
         # Whether a node has been left to be cancelled. A new attempt would repeat its effects.
         self.has_given_up = False
-        self._tries: dict[UUID, _Try] = {}
-        self._ends: dict[asyncio.Task[Any], asyncio.Event] = {}
+        # For each try of a node, the turn's steps that had begun before it.
+        self._earlier_steps: dict[UUID, set[str]] = {}
+        # The end of each running task, with its namespace and its graph's step.
+        self._running: dict[asyncio.Event, tuple[str, int]] = {}
 
-    def on_chain_start(self, *_: Any, run_id: UUID, parent_run_id: UUID | None = None, **more: Any) -> None:
+    def on_chain_start(self, *_: Any, run_id: UUID, **more: Any) -> None:
         is_node = any(tag.startswith("graph:step:") for tag in more.get("tags") or ())
-        if is_node and asyncio._get_running_loop() is self._loop and (task := asyncio.current_task()):
-            ended = self._ends.setdefault(task, asyncio.Event())
-            task.add_done_callback(lambda _: ended.set())
-            step = parent_run_id, more["metadata"]["langgraph_step"]
-            self._tries[run_id] = _Try(step, ended, set(self._turn._begun), *_retries_of_caller())
+        if is_node and asyncio._get_running_loop() is self.loop:
+            self._earlier_steps[run_id] = set(self._turn._begun)
 
-    async def on_chain_error(self, error: BaseException, *, run_id: UUID, **_: Any) -> None:
-        if (own := self._tries.get(run_id)) is None:
-            return
-        # A retry is given what this try has stored, as a new attempt is.
-        for name in (self._turn._begun.keys() - own.earlier_steps) & self._turn.steps.keys():
-            del self._turn._begun[name]
-        if not isinstance(error, Exception) or isinstance(error, GraphBubbleUp):
-            own.ended.set()
-        # A retry must not be held, since the others may be waiting for its work.
-        elif not own.is_retried(error):
-            own.ended.set()
+    def on_chain_error(self, error: BaseException, *, run_id: UUID, **_: Any) -> None:
+        """A retry is given what this try has stored, as a new attempt is."""
+        if (earlier := self._earlier_steps.pop(run_id, None)) is not None:
+            for name in (self._turn._begun.keys() - earlier) & self._turn.steps.keys():
+                del self._turn._begun[name]
+
+    async def run(self, task: PregelExecutableTask, tries: Awaitable[Any]) -> Any:
+        metadata, ended = task.config["metadata"], asyncio.Event()
+        namespace, step = metadata["langgraph_checkpoint_ns"], metadata["langgraph_step"]
+        self._running[ended] = namespace, step
+        try:
             try:
-                await asyncio.wait_for(self._await_step(own.step), self._patience)
-            except asyncio.TimeoutError:
-                log.warning("a node has failed, and those beside it are cancelled after %g s", self._patience)
-                self.has_given_up = True
+                return await tries
+            finally:
+                del self._running[ended]
+                ended.set()
+        except Exception as error:
+            # The error of a `@task` goes to its caller, and cancels nothing.
+            if not isinstance(error, GraphBubbleUp) and task.path[-1] is not True:
+                await self._let_end(namespace[: namespace.rfind("|") + 1], step)
+            raise
 
-    async def _await_step(self, step: object) -> None:
-        while running := [it for it in self._tries.values() if it.step == step and not it.ended.is_set()]:
-            await running[0].ended.wait()
+    async def _let_end(self, graph: str, step: int) -> None:
+        """Waits for a step's nodes and their `@task`s, whose namespaces begin with `graph`."""
+
+        def running() -> list[asyncio.Event]:
+            return [it for it, (place, at) in self._running.items() if at == step and place.startswith(graph)]
+
+        async def await_all() -> None:
+            while ends := running():
+                await ends[0].wait()
+
+        try:
+            await asyncio.wait_for(await_all(), self._patience)
+        except asyncio.TimeoutError:
+            log.warning("a node has failed, and those beside it are cancelled after %g s", self._patience)
+            self.has_given_up = True
 
 
-def _retries_of_caller() -> tuple[Sequence[RetryPolicy], int]:
-    """The starting node's policies, and how often it has failed. LangGraph tells a callback neither."""
-    for frame, _ in traceback.walk_stack(sys._getframe()):
-        if frame.f_code is arun_with_retry.__code__:
-            return frame.f_locals["retry_policy"] or (), frame.f_locals["attempts"]
-    return (), 0
+def _wrap(original: Any) -> Any:
+    @functools.wraps(original)
+    async def run_task(task: PregelExecutableTask, *arguments: Any, **options: Any) -> Any:
+        siblings = task.config.get("configurable", {}).get(SIBLINGS)
+        tries = original(task, *arguments, **options)
+        if siblings is None or siblings.loop is not asyncio.get_running_loop():
+            return await tries
+        return await siblings.run(task, tries)
+
+    return run_task
+
+
+vars(_runner)["arun_with_retry"] = _wrap(vars(_runner)["arun_with_retry"])

@@ -30,7 +30,7 @@ from ._langgraph_edits import EditingCodec
 from ._langgraph_memory import ASKING, Memory
 from ._langgraph_questions import Reply
 from ._langgraph_saver import FIRST_CHECKPOINT, Saver, has_memory
-from ._langgraph_siblings import Siblings
+from ._langgraph_siblings import SIBLINGS, Siblings
 from ._langgraph_threads import MESSAGES, Thread
 from ._langgraph_values import copy_of
 from ._rate_limits import postpone_if_limited
@@ -142,7 +142,8 @@ class _GraphRun:
         self._graph: Graph = graph.copy({"checkpointer": self._saver})
         place: Any = {"configurable": {"thread_id": thread, "turn": turn}}
         self._place, self._thread = place, Thread(self._graph, place)
-        self._config = merge_configs(config, place, {"callbacks": [self.answer, siblings]})
+        hooks: Any = {"callbacks": [self.answer, siblings], "configurable": {SIBLINGS: siblings}}
+        self._config = merge_configs(config, place, hooks)
 
     async def finish(self, input: Mapping[str, Any], timeout: Duration) -> dict[str, dict[str, Any]]:
         """Runs the graph to its end, and gives its state and its subgraphs' by their namespaces."""
