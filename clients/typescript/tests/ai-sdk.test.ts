@@ -6,14 +6,23 @@ import { after, test } from "node:test";
 import { setFlagsFromString } from "node:v8";
 import { runInNewContext } from "node:vm";
 
-import { Output, type ToolSet, hasToolCall, smoothStream, tool } from "ai";
+import {
+  Output,
+  type ToolSet,
+  generateObject,
+  generateText,
+  hasToolCall,
+  smoothStream,
+  streamText,
+  tool,
+} from "ai";
 import { MockLanguageModelV4, convertArrayToReadableStream } from "ai/test";
 import { z } from "zod";
 
 import { run } from "../dist/ai-sdk/index.js";
 import { CUT_SHORT } from "../dist/ai-sdk/react.js";
 import { LocalCluster } from "../dist/testing.js";
-import { Fail, Postpone } from "../dist/turns/index.js";
+import { Fail, Postpone, type Turn } from "../dist/turns/index.js";
 import { type Chunk, say } from "./ai-sdk-programs.js";
 import { NEVER, type Said, Stage, questionIn } from "./ai-sdk-stage.js";
 import { PATIENCE_MS, PROGRAM, until } from "./cluster.js";
@@ -774,6 +783,89 @@ test("a policy that judges otherwise after a kill does not hide the call that it
     await second.handOver();
     deepEqual(resultsIn(stage.prompts.at(-1)!), [told]);
   }
+});
+
+/** A model that answers without streaming, for 100 tokens. */
+const wholeModel = () =>
+  new MockLanguageModelV4({
+    doGenerate: {
+      content: [{ type: "text", text: "{}" }],
+      finishReason: { unified: "stop", raw: undefined },
+      usage: {
+        inputTokens: { total: 100, noCache: 60, cacheRead: 40, cacheWrite: 0 },
+        outputTokens: { total: 1, text: 1, reasoning: 0 },
+      },
+      warnings: [],
+    },
+  });
+
+test("usage counts the models that a tool calls, once, and for their own turn", async (t) => {
+  const stage = await Stage.open(t, cluster.servers, (prompt) => {
+    if (questionIn(prompt) === "inner") return ["Fine."];
+    if (questionIn(prompt) === "agent") return isAfterTools(prompt) ? ["Fine."] : [{ call: "deeper" }];
+    return [[{ call: "ask" }], [{ call: "pay" }], ["Done."]][resultsIn(prompt).length]!;
+  });
+  const generate = () => generateText({ model: wholeModel(), prompt: "inner" });
+  const deeper = tool({ inputSchema: ANY, execute: async () => (await generate()).text });
+  // The tokens that each is to add to the 30 of the run's own responses.
+  const ways: Record<string, [number, (turn: Turn) => PromiseLike<unknown>]> = {
+    text: [100, generate],
+    object: [100, () => generateObject({ model: wholeModel(), prompt: "inner", schema: ANY })],
+    stream: [10, () => streamText({ model: stage.model, prompt: "inner" }).text],
+    agent: [
+      120,
+      () =>
+        streamText({ model: stage.model, prompt: "agent", tools: { deeper }, stopWhen: () => false }).text,
+    ],
+    failing: [100, () => generate().then(() => Promise.reject(new Error("no")))],
+    "counted after": [100, (turn) => generate().then(() => turn.addUsage({ input_tokens: 100 }))],
+    "counted before": [105, (turn) => (turn.addUsage({ input_tokens: 105 }), generate())],
+    run: [
+      10,
+      async (turn) => {
+        const messages = [{ role: "user", content: "inner" } as const];
+        for await (const _ of run(turn, { name: "inner", model: stage.model, messages }));
+      },
+    ],
+  };
+  await stage.serve((turn) => {
+    const ask = tool({
+      inputSchema: ANY,
+      execute: async () => (await ways[turn.conversation]![1](turn), "ok"),
+    });
+    return run(turn, { model: stage.model, tools: { ask, pay: noting([], "pay", { needsApproval: true }) } });
+  });
+  await Promise.all(
+    Object.entries(ways).map(async ([name, [tokens]]) => {
+      await stage.turns.send(name, "Go");
+      const { id, wait } = await stage.reaches(name, "waiting");
+      await generate();
+      await stage.turns.reply(name, id, true, { name: wait!.name });
+      equal((await stage.reaches(name, "completed")).usage.input_tokens, 30 + tokens, name);
+    }),
+  );
+});
+
+test("usage counts the models that hooks and policies call", async (t) => {
+  const stage = await Stage.open(t, cluster.servers, (it) =>
+    isAfterTools(it) ? ["Fine."] : [{ call: "look" }, { call: "pay" }],
+  );
+  let calls = 0;
+  const judge = async () => (calls++, void (await generateText({ model: wholeModel(), prompt: "?" })));
+  const isSo = async () => (await judge()) ?? false;
+  const tools = { look: noting([], "look", { needsApproval: isSo }), pay: noting([], "pay") };
+  await stage.serve((turn) =>
+    run(turn, {
+      model: stage.model,
+      tools,
+      prepareStep: judge,
+      stopWhen: isSo,
+      toolApproval: { pay: judge },
+    }),
+  );
+  await stage.turns.send("c", "Go");
+  const { usage } = await stage.reaches("c", "completed");
+  deepEqual([calls, usage.input_tokens, usage.cache_read_tokens], [5, 520, 200]);
 });
 
 class Card {

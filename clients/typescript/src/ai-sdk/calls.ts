@@ -37,6 +37,7 @@ import {
 } from "./outcomes.js";
 import { CUT_SHORT, type CallPart, type ResultPart, TOOL_REQUEST, verdictOf } from "./parts.js";
 import { withTimeout } from "./timeouts.js";
+import type { Usage } from "./usage.js";
 
 const CHANGED = "The call was not made, since its input has changed after approval was asked for.";
 /** An effect is for the transforms, so `toModelOutput` is not asked about it. */
@@ -83,6 +84,7 @@ export class Calls {
     private readonly run: string,
     private readonly waiting: { timeout?: number },
     private readonly hasTransform: boolean,
+    private readonly usage: Usage,
   ) {}
 
   /** Whether a tool has given a value or an error that a later attempt would get in another form. */
@@ -159,11 +161,13 @@ export class Calls {
       const bind = (inner: ToolSet) => this.#stepped(name, caller.bind!(mapTools(inner, originalOf)), bounds);
       own.experimental_toolCaller = delegate(caller, { bind });
     }
+    if (typeof tool.needsApproval === "function")
+      own.needsApproval = this.usage.counting(tool.needsApproval, tool);
     if (tool.execute) {
       own.execute = (input: unknown, options) =>
         this.#execute(name, tool, options.toolCallId, input, bounds, () =>
           withTimeout(getToolTimeoutMs(bounds.timeout, name), options.abortSignal, async (abortSignal) =>
-            lastOf(tool.execute!(input, { ...options, abortSignal })),
+            this.usage.count(() => lastOf(tool.execute!(input, { ...options, abortSignal }))),
           ),
         );
       own.toModelOutput = ({ toolCallId: id, input, output }) =>

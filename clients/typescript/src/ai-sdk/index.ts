@@ -31,6 +31,7 @@ import { CUT_SHORT, type CallPart, FINISH, OWN_RESPONSE } from "./parts.js";
 import { messagesOf, plainer } from "./prompt.js";
 import { Responses } from "./responses.js";
 import { abortAfter } from "./timeouts.js";
+import { Usage, uncounted } from "./usage.js";
 
 export { messagesOf };
 
@@ -75,7 +76,12 @@ export async function* run<Tools extends ToolSet>(
 ): AsyncGenerator<Part, void> {
   const refused = REFUSED_OPTIONS.find((name) => name in options);
   if (refused) throw new TypeError(`\`run\` does not take the option \`${refused}\``);
-  yield* new Run(turn, options as unknown as RunOptions).answer();
+  const usage = new Usage(turn);
+  try {
+    yield* new Run(turn, options as unknown as RunOptions, usage).answer();
+  } finally {
+    usage.close();
+  }
 }
 
 /** How one call of `streamText` has ended. */
@@ -99,6 +105,7 @@ class Run {
   readonly #options: RunOptions;
   readonly #showResults: NonNullable<RunOptions["showResults"]>;
   readonly #showSources: boolean;
+  readonly #usage: Usage;
   readonly #calls: Calls;
   readonly #responses: Responses;
   /** The names of the calls' tools, by the calls' ids. */
@@ -111,16 +118,16 @@ class Run {
   #begun = 0;
   #isPlayingBack: boolean;
 
-  constructor(turn: Turn, options: RunOptions) {
+  constructor(turn: Turn, options: RunOptions, usage: Usage) {
     const { name = "ai", showResults = false, showSources, approvalTimeout: timeout } = options;
     limits.name("a run's name", name, 1);
     if (typeof showResults !== "boolean" && !Array.isArray(showResults))
       throw new TypeError("`showResults` must be true, false or a list of tools' names");
     [this.#turn, this.#name, this.#options, this.#showResults] = [turn, name, options, showResults];
-    this.#showSources = showSources === true;
+    [this.#showSources, this.#usage] = [showSources === true, usage];
     const hasTransform = [options.experimental_transform ?? []].flat().length > 0;
-    this.#calls = new Calls(turn, name, timeout === undefined ? {} : { timeout }, hasTransform);
-    this.#responses = new Responses(turn, name, this.#calls);
+    this.#calls = new Calls(turn, name, timeout === undefined ? {} : { timeout }, hasTransform, usage);
+    this.#responses = new Responses(turn, name, this.#calls, usage);
     this.#isPlayingBack = this.#responses.stored > 0;
   }
 
@@ -176,8 +183,9 @@ class Run {
   }
 
   #start(round: Round, abortSignal: AbortSignal): ReturnType<typeof streamText> {
-    const [options, calls] = [this.#options, this.#calls];
-    const { tools, prepareStep, stopWhen = isStepCount(DEFAULT_MAX_STEPS) } = options;
+    const [options, calls, usage] = [this.#options, this.#calls, this.#usage];
+    const { tools, toolApproval, stopWhen = isStepCount(DEFAULT_MAX_STEPS) } = options;
+    const prepareStep = usage.counting(options.prepareStep, options);
     const repair = options.repairToolCall ?? options.experimental_repairToolCall;
     return streamText(
       delegate(options as StreamOptions<ToolSet>, {
@@ -187,17 +195,20 @@ class Run {
           calls.stepped(tools, {
             signal: abortSignal,
             timeout: options.timeout,
-            toolApproval: options.toolApproval,
+            toolApproval,
           }),
-        stopWhen: [stopWhen].flat().map((it, index) => this.#responses.steppedCondition(it, index)),
-        repairToolCall: repair && calls.steppedRepair(repair.bind(options)),
+        toolApproval: usage.countingAll(toolApproval),
+        stopWhen: [stopWhen]
+          .flat()
+          .map((it, index) => this.#responses.steppedCondition(usage.counting(it), index)),
+        repairToolCall: repair && calls.steppedRepair(usage.counting(repair, options)),
         abortSignal,
         // The stream has the error too.
         onError() {},
         prepareStep: async (step) => {
           round.steps = [...step.steps];
           const messages = await calls.withOutcomes(step.messages);
-          const own = (await prepareStep?.call(options, { ...step, messages })) ?? {};
+          const own = (await prepareStep?.({ ...step, messages })) ?? {};
           round.messages = own.messages ?? messages;
           round.unanswered++;
           const model = this.#responses.stepped(own.model ?? step.model);
@@ -211,7 +222,7 @@ class Run {
   async *#stream(round: Round): AsyncGenerator<Part | undefined, ReturnType<typeof streamText>> {
     const [calls, ending] = [this.#calls, new AbortController()];
     const signal = AbortSignal.any([this.#turn.signal, ending.signal]);
-    const result = this.#start(round, signal);
+    const result = uncounted(() => this.#start(round, signal));
     const deadline = abortAfter(getTotalTimeoutMs(this.#options.timeout), ending);
     let [failure, patience]: [{ error: unknown } | undefined, NodeJS.Timeout | undefined] = [
       undefined,

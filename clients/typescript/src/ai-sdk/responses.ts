@@ -12,6 +12,7 @@ import {
 import type { Turn } from "../turns/attempt.js";
 import type { Calls } from "./calls.js";
 import { revived, storable } from "./files.js";
+import { type Usage, amountsOf } from "./usage.js";
 
 type Response = Awaited<ReturnType<NonNullable<LanguageModelMiddleware["wrapStream"]>>>;
 type Chunk = Response["stream"] extends ReadableStream<infer Each> ? Each : never;
@@ -32,6 +33,7 @@ export class Responses {
     private readonly turn: Turn,
     private readonly run: string,
     private readonly calls: Calls,
+    private readonly usage: Usage,
   ) {
     if (!usedIds.has(turn)) usedIds.set(turn, new Set());
     while (turn.steps.has(this.#nameOf(this.stored + 1))) this.stored++;
@@ -109,7 +111,8 @@ export class Responses {
         ids.push(chunk.toolCallId);
         this.calls.expect(ids);
       }
-      if (chunk.type === "finish") this.turn.addUsage(usageOf(chunk));
+      if (chunk.type === "finish")
+        this.usage.charge(amountsOf(chunk.usage.inputTokens, chunk.usage.outputTokens));
       else passOn(chunk);
       if (!UNSTORED.includes(chunk.type)) append(chunks, chunk);
     }
@@ -117,19 +120,6 @@ export class Responses {
       throw new Error("the model's stream has ended without a response");
     return chunks;
   }
-}
-
-function usageOf({
-  usage: { inputTokens, outputTokens },
-}: Chunk & { type: "finish" }): Record<string, number> {
-  return {
-    input_tokens: inputTokens.total ?? 0,
-    output_tokens: outputTokens.total ?? 0,
-    // Providers price these apart. They are part of the two totals.
-    ...(inputTokens.cacheRead && { cache_read_tokens: inputTokens.cacheRead }),
-    ...(inputTokens.cacheWrite && { cache_write_tokens: inputTokens.cacheWrite }),
-    ...(outputTokens.reasoning && { reasoning_tokens: outputTokens.reasoning }),
-  };
 }
 
 /** Merges deltas, since a step's result is bounded. */

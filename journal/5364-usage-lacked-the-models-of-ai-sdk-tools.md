@@ -1,0 +1,17 @@
+# 5364. Usage lacked the models that an AI SDK tool called
+
+**Found by** the comparison of [4731](4731-an-effect-apart-from-its-outcome.md), which left it since a global hook would double the bills of tools that call `addUsage`.
+
+**Cause.** Only the run's own model was wrapped. A tool makes its own.
+
+**Fix.** One listener for the SDK's telemetry hears each response's end. It ties a call to the tool that is running when the call begins, since a stream's callbacks may run in another context.
+Each call of a tool is billed the larger of what was heard and what it has added itself, for each amount. So neither order counts twice, and a response is billed when it ends, and not when its tool does.
+
+| Not chosen | Why |
+|---|---|
+| Node's tracing channel, which also hears calls with their own `integrations` | It has a stream before its usage, and no result at all if a call records no inputs. |
+| Counting all of `streamText` | Its own responses may be stored ones, and a transform runs in no known context. |
+
+**Left.** A call with its telemetry off, or with its own `integrations`, tells no global listener. Nor is one counted in a transform or a callback.
+
+**Tests.** "usage counts the models that a tool calls, once, and for their own turn" and "usage counts the models that hooks and policies call".
