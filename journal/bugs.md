@@ -1028,3 +1028,4 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [5362](5362-a-subgraph-s-draft-reached-readers.md) A subgraph's draft reached readers before the graph had kept it.
 - [5363](5363-a-failed-node-was-held-in-the-wrong-place.md) A failed node was held in the wrong place.
 - [5364](5364-usage-lacked-the-models-of-ai-sdk-tools.md) Usage lacked the models that an AI SDK tool called.
+- [5365](5365-a-stop-undid-a-graph-s-masking.md) A stop undid a graph's masking of the user's message.

@@ -21,6 +21,7 @@ from langgraph.graph.message import REMOVE_ALL_MESSAGES
 from langgraph.types import interrupt
 from pydantic import BaseModel, PrivateAttr
 from test_langgraph_run import BLOCK, IMAGE, Model, Shop, State, ask, chain, handler_of, reply
+from test_parity_langgraph import Deltas
 
 from runnel.adapters import langgraph
 from runnel.adapters._langgraph_values import Codec, Packer
@@ -264,3 +265,51 @@ async def test_a_provider_s_own_429_postpones_the_turn(turns: Turns, kind: type[
     shop = Shop()
     async with answering(turns, answer):
         assert (await ask(turns, "hello"))["attempt"] == 2
+
+
+def masked(message: Any, **more: Any) -> Any:
+    return message.model_copy(update={"content": message.text.replace("4111", "****")} | more)
+
+
+MASKS = {
+    "replaced": lambda it: [masked(it)],
+    "in place": lambda it: setattr(it, "content", masked(it).content) or [],
+    "with a new id": lambda it: [RemoveMessage(it.id), masked(it, id=None)],
+}
+
+
+@pytest.mark.parametrize("status", ["stopped", "failed", "stopped after a wait"])
+@pytest.mark.parametrize("state", [MessagesState, Deltas])
+@pytest.mark.parametrize("mask", MASKS)
+async def test_a_masked_message_stays_masked_after_an_unfinished_turn(
+    turns: Turns, mask: str, state: Any, status: str
+) -> None:
+    prompts, is_asked = [], asyncio.Event()
+
+    def guard(values: Any) -> Any:
+        return {"messages": [*MASKS[mask](values["messages"][-1]), AIMessage("Hm.")]}
+
+    async def answer(values: Any) -> None:
+        prompts.append([it.text for it in values["messages"]])
+        if "card" in prompts[-1][-2]:
+            if status == "failed":
+                raise KeyError
+            if "wait" in status:
+                interrupt("Go on?")
+            is_asked.set()
+            await asyncio.Event().wait()
+
+    async with answering(turns, handler_of(chain(state, guard, answer), show_results=True)):
+        await ask(turns, "hello")
+        await turns.send("c", "card 4111")
+        if "wait" in status:
+            turn = await latest(turns, status="waiting")
+            await turns.reply("c", turn["id"], True, name=turn["wait"]["name"])
+        if status != "failed":
+            await is_asked.wait()
+            await turns.stop("c")
+        turn = await latest(turns, status=status.split()[0])
+        assert not any(it.get("result") for it in turn["parts"])
+        await ask(turns, "go on")
+        await ask(turns, "bye")
+    assert prompts[-1] == ["hello", "Hm.", "card ****", "Hm.", "go on", "Hm.", "bye", "Hm."]

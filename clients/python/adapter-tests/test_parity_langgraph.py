@@ -11,7 +11,7 @@ from typing import Annotated, Any
 
 import pytest
 from langchain.agents import create_agent
-from langchain.agents.middleware import HumanInTheLoopMiddleware, after_agent, after_model
+from langchain.agents.middleware import HumanInTheLoopMiddleware, after_agent, after_model, before_agent
 from langchain.tools import InjectedToolCallId
 from langchain_core.language_models import BaseChatModel
 from langchain_core.messages import (
@@ -213,6 +213,14 @@ def a_hook_that_redacts_a_public_model_s_answer(world: World) -> Program:
 def a_node_that_refuses_a_subgraph_s_answer(world: World) -> Program:
     graph = chain(MessagesState, agent=agent_of(world), guard=lambda state: refuse(state))
     return program(graph.compile(), LOOK_THEN_LEAK, has_own_history=False)
+
+
+@PROGRAMS.append
+def a_hook_that_edits_the_user_s_message_in_place(world: World) -> Program:
+    def mask(state: Any, _: Any) -> None:
+        state["messages"][-1].content = state["messages"][-1].text.replace("me", "**")
+
+    return program(agent_of(world, middleware=[before_agent(mask)]), LOOK_THEN_REFUND)
 
 
 def drafting(world: World, **later: Any) -> Any:

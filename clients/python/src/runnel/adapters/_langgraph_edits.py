@@ -7,7 +7,7 @@ It is stored with the writes of the task that has made it, and applies wherever 
 from __future__ import annotations
 
 import weakref
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from typing import Any
 
 import ormsgpack
@@ -55,6 +55,11 @@ class EditingCodec(Codec):
     def edit(self, old: Shared, new: Shared) -> None:
         self._edited = {it: new if now == old else now for it, now in self._edited.items()}
         self._edited[old] = new
+
+    def _places_of(self, message: BaseMessage) -> Iterator[tuple[str, int]]:
+        """The turn's own message is stored whole, since only then is it watched."""
+        own = "", len(self._earlier.get("", ())) - 1
+        return (it for it in super()._places_of(message) if it != own)
 
     def _watch(self, value: Any, tree: Shared) -> None:
         # Without an id, two messages may have one tree.

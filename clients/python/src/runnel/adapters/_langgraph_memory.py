@@ -2,13 +2,15 @@
 
 A turn has the whole of the state but for `messages`, so it needs no earlier turn. Of `messages` it has only
 its changes, so a conversation grows in step with its length, and a message goes when its turn is trimmed.
-A turn that the graph has not finished gives the messages in its answer instead, as in the other adapters.
+A turn that the graph has not finished gives the messages in its answer instead, as in the other adapters,
+after its changes to those that precede the answer: a guardrail may have masked the user's.
 
 State is held by namespace: the graph's is empty, and each subgraph with `checkpointer=True` has its own.
 """
 
 from __future__ import annotations
 
+import itertools
 from collections import Counter
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass, field
@@ -63,13 +65,19 @@ class Memory:
         # A run that is retried gives its beginning and its changes again.
         changes = [it for record in {it[-1][0]: it for it in records}.values() for it in record]
         if changes[-1:] == [["end"]]:
-            self.messages[""].append(_asked(turn["content"], turn["id"]))
+            asked, answer = _asked(turn["content"], turn["id"]), []
         else:
-            self.messages[""] += _messages_in(turn)
+            asked, *answer = _messages_in(turn)
+            changes += [it for change in changes if change[0] == "start" for it in change[1]]
+        earlier = {it.id for it in self.messages[""]}
+        self.messages[""].append(asked)
         # How many messages have been put at the start of each namespace.
         first: Counter[str] = Counter()
         for change in changes:
             self._apply(change, first)
+        if turn["status"] == "failed" and changes[-1:] != [["end"]]:
+            self.messages[""] = [it if it.id in earlier else _without_media(it) for it in self.messages[""]]
+        self.messages[""] += answer
 
     def _apply(self, change: list[Any], first: Counter[str]) -> None:
         match change:
@@ -117,6 +125,16 @@ class Memory:
         """The results of the parts that make `state` of this memory."""
         return pieces_of(Packer().pack([*self._changes_to(state, turn_id), ["end"]]))
 
+    def changes_to_start(self, messages: Any, turn_id: str) -> list[Any]:
+        """Those that make the graph's `messages` of this memory's, up to the turn's answer."""
+        earlier = self.messages[""]
+        ids = {it.id for it in earlier}
+        start = itertools.takewhile(
+            lambda it: it.id in ids or not isinstance(it, AIMessage | ToolMessage),
+            convert_to_messages(messages),
+        )
+        return [*_differences("", earlier, _mended([*start], f"{turn_id}/start"))]
+
     def _changes_to(self, state: dict[str, dict[str, Any]], turn_id: str) -> Iterator[list[Any]]:
         for namespace, values in state.items():
             before = self.values.get(namespace, {})
@@ -127,6 +145,11 @@ class Memory:
                     yield from _differences(namespace, self.messages.get(namespace, []), messages)
                 elif not is_same_tree(tree := _CODEC.encode(value), before.get(key)) or key not in before:
                     yield ["set", namespace, key, tree]
+
+
+def start_of(changes: list[Any]) -> list[Piece]:
+    """The results of the parts that have what `changes_to_start` has given. The latest count."""
+    return pieces_of(Packer().pack([["start", changes]]))
 
 
 def _records_in(turn: TurnState, name: str) -> list[str]:

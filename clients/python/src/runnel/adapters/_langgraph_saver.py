@@ -8,7 +8,7 @@ from __future__ import annotations
 
 import asyncio
 from collections import defaultdict
-from collections.abc import AsyncIterator, Callable, Coroutine, Sequence
+from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine, Sequence
 from dataclasses import dataclass, field
 from typing import Any, TypeVar
 
@@ -73,6 +73,8 @@ class Saver(BaseCheckpointSaver[int]):
         self._unstored: list[Json] = []
         self._storing = asyncio.Lock()
         self._failure: BaseException | None = None
+        # Is given the outermost graph's values after each of its steps. The next waits for it.
+        self.after_step: Callable[[Json], Awaitable[None]] | None = None
 
     def replay(self) -> bool:
         """Takes in what earlier attempts have stored, and says whether there was any."""
@@ -118,6 +120,8 @@ class Saver(BaseCheckpointSaver[int]):
             self._raise_failure()
             if not has_hook and self._answer.pass_hooks(namespace):
                 self._answer.catch_up()
+        if self.after_step and not namespace and metadata.get("source") == "loop":
+            await self.after_step(checkpoint["channel_values"])
         # A call must be in the answer before it runs, or a stop would hide it.
         await self._answer.parts.join()
         return self._config(namespace, checkpoint["id"])

@@ -27,7 +27,7 @@ from . import _content, _parts
 from ._json import as_json
 from ._langgraph_answer import PUBLIC, Answer
 from ._langgraph_edits import EditingCodec
-from ._langgraph_memory import ASKING, Memory
+from ._langgraph_memory import ASKING, Memory, start_of
 from ._langgraph_questions import Reply
 from ._langgraph_saver import FIRST_CHECKPOINT, Saver, has_memory
 from ._langgraph_siblings import SIBLINGS, Siblings
@@ -88,7 +88,7 @@ async def run(
             await beginning.append(memory.beginning())
         for step in beginning.steps:
             yield {"type": _parts.GRAPH_STATE, "name": name, "result_step": step}
-        graph_run = _GraphRun(graph, turn, own, memory, config, context, siblings)
+        graph_run = _GraphRun(graph, turn, name, own, memory, config, context, siblings)
         parts = graph_run.answer.parts
         task = asyncio.create_task(graph_run.finish(input or {}, approval_timeout))
         task.add_done_callback(lambda _: parts.put_nowait(None))
@@ -97,7 +97,8 @@ async def run(
                 if part["type"] == "text" and len(part) == 2:
                     yield part["text"]
                 else:
-                    yield part if show_results else await own.conceal(part)
+                    is_shown = show_results and part["type"] == "tool_result"
+                    yield part if is_shown else await own.conceal(part)
                 parts.task_done()
             state = task.result()
         finally:
@@ -121,6 +122,7 @@ class _GraphRun:
         self,
         graph: Graph,
         turn: Turn,
+        name: str,
         own: Run,
         memory: Memory,
         config: RunnableConfig | None,
@@ -128,6 +130,8 @@ class _GraphRun:
         siblings: Siblings,
     ) -> None:
         self._turn, self._own, self._context, self._siblings = turn, own, context, siblings
+        # The graph's changes to the messages before its answer, as the answer's parts have them.
+        self._name, self._start = name, start_of([])
         self._refusal_step = f"refused-{own.prefix}input"
         self.memory = memory.without_earlier_media() if self._refusal_step in turn.steps else memory
         self._codec = EditingCodec(self.memory.messages)
@@ -151,10 +155,13 @@ class _GraphRun:
         if self._rejection_step in self._turn.steps:
             # An attempt that fails without having yielded keeps the last one's answer.
             self.answer.parts.put_nowait({"type": "text", "text": ""})
+        self._saver.after_step = self._keep_start
         if not self._saver.replay():
             await self._advance({MESSAGES: [copy_of(self.memory.messages[""][-1])], **input})
-        elif not (await self._state()).interrupts:
-            await self._advance(None)
+        else:
+            await self._keep_start((state := await self._state()).values)
+            if not state.interrupts:
+                await self._advance(None)
         replies: dict[str, Reply] = {}
         tries: Counter[str] = Counter()
         while interrupts := (state := await self._state()).interrupts:
@@ -193,6 +200,18 @@ class _GraphRun:
             if namespace in memory.messages:
                 values[MESSAGES] = memory.messages[namespace][: None if namespace else -1]
             await self._thread.put(namespace, first, values)
+
+    async def _keep_start(self, values: dict[str, Any]) -> None:
+        """A turn that does not finish must not give the next one what a guardrail has taken out."""
+        if not isinstance(messages := values.get(MESSAGES), list):
+            # A checkpoint has no value for a channel of deltas.
+            messages = (await self._state()).values.get(MESSAGES, [])
+        if (start := start_of(self.memory.changes_to_start(messages, self._turn.id))) != self._start:
+            self._start = start
+            for piece in start:
+                self.answer.parts.put_nowait(
+                    {"type": _parts.GRAPH_STATE, "name": self._name, "result": piece}
+                )
 
     async def _state(self) -> StateSnapshot:
         return await self._graph.aget_state(self._place)
