@@ -1029,3 +1029,4 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [5363](5363-a-failed-node-was-held-in-the-wrong-place.md) A failed node was held in the wrong place.
 - [5364](5364-usage-lacked-the-models-of-ai-sdk-tools.md) Usage lacked the models that an AI SDK tool called.
 - [5365](5365-a-stop-undid-a-graph-s-masking.md) A stop undid a graph's masking of the user's message.
+- [5366](5366-a-direct-result-was-no-answer.md) A LangChain tool's direct result was no answer.

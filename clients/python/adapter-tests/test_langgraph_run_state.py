@@ -18,6 +18,7 @@ from langchain_core.messages import AIMessage, HumanMessage, RemoveMessage, Tool
 from langgraph.func import task
 from langgraph.graph import MessagesState
 from langgraph.graph.message import REMOVE_ALL_MESSAGES
+from langgraph.prebuilt import ToolNode
 from langgraph.types import interrupt
 from pydantic import BaseModel, PrivateAttr
 from test_langgraph_run import BLOCK, IMAGE, Model, Shop, State, ask, chain, handler_of, reply
@@ -313,3 +314,15 @@ async def test_a_masked_message_stays_masked_after_an_unfinished_turn(
         await ask(turns, "go on")
         await ask(turns, "bye")
     assert prompts[-1] == ["hello", "Hm.", "card ****", "Hm.", "go on", "Hm.", "bye", "Hm."]
+
+
+async def test_a_graph_that_ends_at_any_other_result_does_not_show_it(turns: Turns) -> None:
+    def call(_: Any) -> Any:
+        return {"messages": [AIMessage("", tool_calls=[{"id": "1", "name": "look", "args": {}}])]}
+
+    def look() -> str:
+        """Looks."""
+        return "secret"
+
+    async with answering(turns, handler_of(chain(MessagesState, call, ToolNode([look])))):
+        assert "secret" not in str(await ask(turns, "hello"))

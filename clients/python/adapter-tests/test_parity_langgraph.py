@@ -111,14 +111,16 @@ def program(graph: Any, script: Script, *, own_reply: Any = True, **options: Any
     return Program(script, alone, handler, **options)
 
 
-def agent_of(world: World, *, asks: bool = True, is_public: bool = False, **options: Any) -> Any:
+def agent_of(
+    world: World, *, asks: bool = True, is_public: bool = False, is_direct: bool = False, **options: Any
+) -> Any:
     @tool_of
     async def look(id: Annotated[str, InjectedToolCallId]) -> str:
         """Looks."""
         await world.effect("look", id)
         return "Found."
 
-    @tool_of
+    @tool_of(return_direct=is_direct)
     async def refund(id: Annotated[str, InjectedToolCallId]) -> str:
         """Refunds."""
         if asks and interrupt("May I?") is not True:
@@ -165,6 +167,16 @@ def a_thinking_agent_as_a_node(world: World) -> Program:
         ]
     }
     return program(chain(MessagesState, agent=agent_of(world)).compile(), script)
+
+
+@PROGRAMS.append
+def a_tool_whose_result_is_the_answer(world: World) -> Program:
+    return program(agent_of(world, is_direct=True), LOOK_THEN_REFUND)
+
+
+@PROGRAMS.append
+def a_subgraph_s_tool_whose_result_is_the_answer(world: World) -> Program:
+    return program(chain(MessagesState, agent=agent_of(world, is_direct=True)).compile(), LOOK_THEN_REFUND)
 
 
 @PROGRAMS.append

@@ -8,6 +8,7 @@ subgraph that is itself a node shares that key. Nothing else is shown, but for w
 from __future__ import annotations
 
 import asyncio
+import itertools
 from collections import Counter
 from collections.abc import Collection, Hashable, Iterator
 from dataclasses import dataclass
@@ -133,14 +134,32 @@ class Answer(BaseCallbackHandler):
 
     def settle(self, final: Any) -> bool:
         """Takes the graph's last `messages`. Shows the rest, unless the answer would then be wrong."""
-        self._written.settle(convert_to_messages(final))
+        self._written.settle(final := convert_to_messages(final))
         self.awaits_end = False
         # What has been held back can't be put before what has been shown.
         is_shown = [it for part, it in self._with_shown() if part["type"] in ("text", "tool_call")]
         if not self.is_right or is_shown != sorted(is_shown, reverse=True):
             return False
         self.catch_up()
+        for result in self._direct_results(final):
+            text = {"type": "text", "text": str(result.text), _parts.FROM_TOOL: True}
+            for part in (text, *_media_in(result)):
+                self._put(self._messages.add(part, message := object()))
+                self._put(self._messages.end(message))
         return True
+
+    def _direct_results(self, final: list[BaseMessage]) -> list[BaseMessage]:
+        """Those of tools with `return_direct` at which the graph has ended, and which are so its answer."""
+        own = {id(it.message) for it in self._written.answer() if isinstance(it.message, ToolMessage)}
+        last: list[Any] = [*itertools.takewhile(lambda it: id(it) in own, reversed(final))][::-1]
+        if not last:
+            return []
+        graphs = self._graph, *(it for _, it in self._graph.get_subgraphs(recurse=True))
+        nodes = (
+            getattr(node.bound, "tools_by_name", {}) for graph in graphs for node in graph.nodes.values()
+        )
+        direct = {name for tools in nodes for name, it in tools.items() if it.return_direct}
+        return [it for it in last if it.name in direct and it.status != "error"]
 
     def catch_up(self, shows_calls: bool = False) -> None:
         """Shows what has been written, has not been streamed, and need not wait."""
@@ -239,9 +258,8 @@ def _parts_in(message: BaseMessage) -> Iterator[Part]:
     if not isinstance(message, AIMessage):
         return
     yield from ({"type": kind, "text": text} for kind, text in _texts_of(message).items() if text)
-    blocks = [] if isinstance(message.content, str) else as_json(message.content_blocks)
-    if media := [it for it in blocks if _content.has_media([it])]:
-        yield _parts.media(_content.for_ag_ui(media))
+    yield from _media_in(message)
+    blocks = _blocks_of(message)
     for call in message.tool_calls:
         yield _parts.tool_call(call["id"] or "", call["name"], _parts.as_text(as_json(call["args"])))
     # A turn that is cut short has only its parts, and some models refuse calls without their reasoning.
@@ -249,6 +267,15 @@ def _parts_in(message: BaseMessage) -> Iterator[Part]:
     if message.tool_calls and (more or any(it["type"] not in ("text", "tool_call") for it in blocks)):
         for piece in pieces_of(Packer().pack(Codec().encode(message))):
             yield {"type": _parts.OWN_MESSAGE, "of": "langgraph", "result": piece}
+
+
+def _blocks_of(message: BaseMessage) -> Any:
+    return [] if isinstance(message.content, str) else as_json(message.content_blocks)
+
+
+def _media_in(message: BaseMessage) -> Iterator[Part]:
+    if media := [it for it in _blocks_of(message) if _content.has_media([it])]:
+        yield _parts.media(_content.for_ag_ui(media))
 
 
 def _texts_of(message: BaseMessage) -> dict[str, str]:

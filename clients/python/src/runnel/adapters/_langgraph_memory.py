@@ -65,7 +65,7 @@ class Memory:
         # A run that is retried gives its beginning and its changes again.
         changes = [it for record in {it[-1][0]: it for it in records}.values() for it in record]
         if changes[-1:] == [["end"]]:
-            asked, answer = _asked(turn["content"], turn["id"]), []
+            asked, *answer = list[BaseMessage]([_asked(turn["content"], turn["id"])])
         else:
             asked, *answer = _messages_in(turn)
             changes += [it for change in changes if change[0] == "start" for it in change[1]]
