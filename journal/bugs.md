@@ -1030,3 +1030,4 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [5364](5364-usage-lacked-the-models-of-ai-sdk-tools.md) Usage lacked the models that an AI SDK tool called.
 - [5365](5365-a-stop-undid-a-graph-s-masking.md) A stop undid a graph's masking of the user's message.
 - [5366](5366-a-direct-result-was-no-answer.md) A LangChain tool's direct result was no answer.
+- [5367](5367-a-replay-forgot-a-delegate-s-usage.md) A replay forgot what a tool's agents had added to the run's usage.

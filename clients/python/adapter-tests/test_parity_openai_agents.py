@@ -339,6 +339,25 @@ def a_model_that_needs_its_reasoning(world: World) -> Program:
     return program(agent, script)
 
 
+@PROGRAMS.append
+def agents_as_tools_that_count_in_the_run_s_usage(world: World) -> Program:
+    def delegate(name: str, *tools: Any) -> Any:
+        return Agent(name, instructions=name, model=model_of(world), tools=[*tools]).as_tool(name, "Asks.")
+
+    @function_tool(needs_approval=True)
+    def spent(ctx: ToolContext[Any]) -> str:
+        return f"{ctx.usage.requests} {ctx.usage.input_tokens}"
+
+    script: Script = {
+        "main": [[Call("billing", {"input": "?"})], [Call("spent")], ["It is done."]],
+        "billing": [[Call("bank", {"input": "?"})], [Call("credit")], ["Credited."]],
+        "bank": [["Sound."]],
+    }
+    return program(
+        main(world, tools=[delegate("billing", delegate("bank"), tool(world, "credit")), spent]), script
+    )
+
+
 @pytest.mark.parametrize("make", PROGRAMS, ids=lambda it: it.__name__)
 async def test_a_program_does_the_same(make: Callable[[World], Program], new_turns: Any) -> None:
     await compare(make, new_turns)

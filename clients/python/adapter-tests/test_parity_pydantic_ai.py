@@ -243,6 +243,29 @@ def an_agent_inside_a_tool(world: World) -> Program:
 
 
 @PROGRAMS.append
+def delegates_that_share_the_run_s_usage(world: World) -> Program:
+    def delegate(name: str, *tools: Any, shares: bool = True) -> Any:
+        async def ask(ctx: RunContext[Any]) -> str:
+            inner = agent_of(world, name, tools=tools)
+            return str((await inner.run("?", usage=ctx.usage if shares else None)).output)
+
+        return Tool(ask, name=name)
+
+    def spent(ctx: RunContext[Any]) -> str:
+        return f"{ctx.usage.requests} {ctx.usage.tool_calls} {ctx.usage.input_tokens}"
+
+    billing = delegate("billing", delegate("bank"), tool(world, "credit"))
+    script: Script = {
+        "main": [[Call("billing")], [Call("legal")], [Call("look")], [Call("spent")], ["It is done."]],
+        "billing": [[Call("bank")], [Call("credit")], ["Credited."]],
+        "bank": [["Sound."]],
+        "legal": [["Lawful."]],
+    }
+    tools = [billing, delegate("legal", shares=False), tool(world, "look"), spent]
+    return program(agent_of(world, tools=tools), script)
+
+
+@PROGRAMS.append
 def a_validator_that_asks_a_model(world: World) -> Program:
     async def screen(output: str) -> str:
         return output if (await agent_of(world, "screener").run(output)).output == "Fine." else LAST_ANSWER

@@ -2,10 +2,13 @@
 
 from __future__ import annotations
 
-from collections.abc import AsyncGenerator, Callable
+import contextlib
+from collections.abc import AsyncGenerator, Callable, Iterator
 from typing import Any
+from weakref import WeakValueDictionary
 
 from agents import Model, ModelResponse, Usage, UserError
+from agents.usage import _span_usage_scopes, deserialize_usage, serialize_usage
 from openai.types.responses import ResponseCompletedEvent
 
 from ..turns import Turn
@@ -88,3 +91,24 @@ def response_of(stored: Json) -> ModelResponse:
 
 def dump(value: Any, **options: Any) -> Json:
     return dict(value.model_dump(mode="json", by_alias=True, exclude_unset=True, warnings=False, **options))
+
+
+@contextlib.contextmanager
+def additions_to(usage: Usage) -> Iterator[Json]:
+    """Gives fields for a tool's outcome, which say at the end what the tool has added to the run's usage.
+
+    An agent that is a tool adds its own. The SDK tells that from what the tools beside it add.
+    """
+    added, fields = Usage(), Json()
+    outside = _span_usage_scopes.set((*_span_usage_scopes.get(), WeakValueDictionary({id(usage): added})))
+    try:
+        yield fields
+    finally:
+        _span_usage_scopes.reset(outside)
+    if added.requests or added.total_tokens:
+        fields["usage"] = serialize_usage(added)
+
+
+def add_again(usage: Usage, outcome: Json) -> None:
+    if "usage" in outcome:
+        usage.add(deserialize_usage(outcome["usage"]))

@@ -349,14 +349,15 @@ class Steps:
         live: list[Any] = []
 
         async def call() -> Json:
-            result = await _invoke_function_tool_with_metadata(
-                function_tool=self._with_endings(tool), context=context, arguments=arguments
-            )
+            with responses.additions_to(context.usage) as added:
+                result = await _invoke_function_tool_with_metadata(
+                    function_tool=self._with_endings(tool), context=context, arguments=arguments
+                )
             live.append(result.output)
             setattr(context, _DEFAULT_FAILURE_HANDLED_ATTR, result.is_sdk_generated_error)
             if result.is_sdk_generated_error:
-                return error_outcome(result.output)
-            return outcome_of(result.output, tool, context)
+                return error_outcome(result.output) | added
+            return outcome_of(result.output, tool, context) | added
 
         async def stored_call() -> Json:
             return {"repeats": True} if self._is_too_large(outcome := await call()) else outcome
@@ -370,6 +371,8 @@ class Steps:
             is_replay = not live
             if is_replay and self._is_inner and "repeats" in stored:
                 stored = await call()
+            elif is_replay and is_outcome(stored):
+                responses.add_again(context.usage, stored)
         except (Fail, Postpone) as ending:
             self._root.ending = ending
             raise

@@ -19,6 +19,7 @@ from collections import Counter
 from collections.abc import AsyncIterator, Iterator, Sequence
 from typing import Any
 
+from pydantic import TypeAdapter
 from pydantic_ai import (
     Agent,
     ApprovalRequired,
@@ -26,6 +27,7 @@ from pydantic_ai import (
     CallToolsNode,
     ModelRetry,
     RunContext,
+    RunUsage,
     ToolFailed,
 )
 from pydantic_ai.capabilities import AbstractCapability, CapabilityOrdering, Hooks
@@ -51,6 +53,7 @@ _REFUSAL_ERRORS = (ModelRetry, ToolFailed, ToolRetryError, ToolFailedError)
 # The errors that end a run until it is given a reply.
 _QUESTIONS: dict[str, Any] = {"approval": ApprovalRequired, "deferred": CallDeferred}
 _REPEATS = {"repeats": True}
+_USAGE = TypeAdapter(RunUsage)
 # The hooks that can reject or rewrite what a model has written.
 _JUDGING_HOOKS = (
     *("after_model_request", "wrap_model_request", "after_run", "wrap_run"),
@@ -77,6 +80,8 @@ class _Caller:
     # Whether it has emitted an event or enqueued a message, which its stored result would lack.
     has_spoken: bool = False
     runs: Counter[str] = dataclasses.field(default_factory=Counter)
+    # What those runs have added to its own run's usage, which that run's limits count.
+    delegated: RunUsage = dataclasses.field(default_factory=RunUsage)
 
 
 _caller: contextvars.ContextVar[_Caller | None] = contextvars.ContextVar("caller", default=None)
@@ -92,6 +97,7 @@ class Steps(AbstractCapability[Any]):
         self._root: Steps = outer.steps._root if outer else self
         self._loop: asyncio.AbstractEventLoop = outer.steps._loop if outer else asyncio.get_running_loop()
         self.deps: Any = None
+        self._usage: RunUsage | None = None
         self._log = StepLog(turn, lambda number: f"model-{_prefix_of(name)}{number}")
         self._stored_responses = self._log.texts()
         self._stored_steps = set(turn.steps)
@@ -120,7 +126,7 @@ class Steps(AbstractCapability[Any]):
             ctx.root_capability.apply(capabilities.append)
         judges = (it for it in capabilities if not isinstance(it, Steps) and _is_judge(it))
         self.has_judges = bool(getattr(ctx.agent, "_output_validators", None) or any(judges))
-        self.deps, self._changes = ctx.deps, Changes(self._turn, ctx.deps)
+        self.deps, self._usage, self._changes = ctx.deps, ctx.usage, Changes(self._turn, ctx.deps)
         if prefixes := tuple(f"tool-{_prefix_of(it)}" for it in self._earlier):
             self._changes.restore(it for name, it in self._turn.steps.items() if name.startswith(prefixes))
         with self._calling(self._name):
@@ -163,6 +169,8 @@ class Steps(AbstractCapability[Any]):
                     self._root.would_repeat_tools = True
                     raise
             changed = changes()
+            if caller.delegated.requests:
+                changed["usage"] = _USAGE.dump_python(caller.delegated, mode="json")
             # A capability's own tool changes the run's state.
             if not outcome or caller.has_spoken or "lost" in changed or tool_def.capability_id:
                 return changed | _REPEATS
@@ -179,13 +187,22 @@ class Steps(AbstractCapability[Any]):
                 ]
                 live += refusals or [_values.decode(stored["value"])]
                 # The run's limits count it as they did.
+                ctx.usage.incr(delegated := _USAGE.validate_python(stored.get("usage", {})))
                 ctx.usage.tool_calls += not refusals
+                self.count(delegated)
         if not live:
             with self._calling(name):
-                return await handler(args)
+                live.append(await handler(args))
         if isinstance(live[0], (*_REFUSAL_ERRORS, ApprovalRequired, CallDeferred)):
             raise live[0]
+        self.count(RunUsage(tool_calls=1))
         return live[0]
+
+    def count(self, usage: RunUsage) -> None:
+        """Notes what has been added to the run's usage, for the callers that have given it theirs."""
+        if self._outer and self._usage is self._outer.steps._usage:
+            self._outer.delegated.incr(usage)
+            self._outer.steps.count(usage)
 
     def _restore_calls_of(self, ctx: RunContext[Any]) -> None:
         """The stored calls of the latest response have ended before any that runs now."""
@@ -241,6 +258,7 @@ class _SteppedModel(WrapperModel):
             response = await self.wrapped.request(messages, model_settings, model_request_parameters)
             self._steps.bill(response)
             await self._steps.store(response)
+        self._steps.count(RunUsage(requests=1) + response.usage)
         return response
 
     @contextlib.asynccontextmanager
@@ -250,6 +268,7 @@ class _SteppedModel(WrapperModel):
         parameters = model_request_parameters
         if (stored := self._steps.stored_response(parameters)) is not None:
             yield CompletedStreamedResponse(stored, model_request_parameters=parameters, replay_events=True)
+            self._steps.count(RunUsage(requests=1) + stored.usage)
             return
         async with self.wrapped.request_stream(messages, model_settings, parameters, run_context) as stream:
             try:
@@ -257,6 +276,7 @@ class _SteppedModel(WrapperModel):
             finally:
                 self._steps.bill(response := stream.get())
         await self._steps.store(response)
+        self._steps.count(RunUsage(requests=1) + response.usage)
 
 
 def _prefix_of(name: str) -> str:
