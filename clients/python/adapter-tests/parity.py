@@ -11,7 +11,7 @@ import asyncio
 import contextlib
 import json
 import uuid
-from collections.abc import AsyncIterator, Awaitable, Callable
+from collections.abc import AsyncIterator, Awaitable, Callable, Collection
 from dataclasses import dataclass, field
 from typing import Any
 
@@ -65,6 +65,8 @@ class Program:
     streams_unjudged: bool = False
     # The framework's own history keeps an answer that it has rejected or rewritten, and a turn's must not.
     has_own_history: bool = True
+    # The tools that the manual says run again in a replay, with their keys.
+    repeats: Collection[str] = ()
 
 
 class World:
@@ -270,7 +272,7 @@ def _check_equal(run: _Conversation, alone: World, answer: Answer, cut: str | No
     if cut:
         # Only the calls that were running at the cut are made again.
         repeated = {it for it in names if names.count(it) > 1}
-        assert repeated <= _running_at_cut(run.world)
+        assert repeated <= {*_running_at_cut(run.world), *run.program.repeats}
     assert sorted(set(names) if cut else names) == sorted(expected)
     count = None if run.program.has_own_history else len(run.prompts)
     assert run.world.prompts[:count] == alone.prompts[:count]

@@ -25,8 +25,8 @@ from parity import (
 )
 from pydantic import BaseModel
 from pydantic_ai import Agent, DeferredToolRequests, ModelRetry, RunContext, Tool
-from pydantic_ai.capabilities import Hooks
-from pydantic_ai.messages import TextPart
+from pydantic_ai.capabilities import Hooks, ProcessHistory
+from pydantic_ai.messages import SystemPromptPart, TextPart
 from pydantic_ai.models.openai import OpenAIChatModel
 from pydantic_ai.providers.openai import OpenAIProvider
 from pydantic_ai.ui.ag_ui import AGUIAdapter
@@ -263,6 +263,47 @@ def delegates_that_share_the_run_s_usage(world: World) -> Program:
     }
     tools = [billing, delegate("legal", shares=False), tool(world, "look"), spent]
     return program(agent_of(world, tools=tools), script)
+
+
+def mask_the_latest(messages: list[Any]) -> list[Any]:
+    for part in (it for it in messages[-1].parts if it.part_kind in ("tool-return", "user-prompt")):
+        part.content = part.content.replace("4111", "****").replace(" me.", " **.")
+    return messages
+
+
+@PROGRAMS.append
+def a_processor_that_masks_the_latest_request(world: World) -> Program:
+    first = tool(world, "look", lambda _: pydantic_ai.ToolReturn("It is 4111.", content="Yes, 4111."))
+    return program(*then_refund(world, first, capabilities=[ProcessHistory(mask_the_latest)]))
+
+
+def enqueuing(world: World, *content: Any, **options: Any) -> Any:
+    async def look(ctx: RunContext[Any]) -> str:
+        await world.effect("look", ctx.tool_call_id)
+        ctx.enqueue(*content, **options)
+        return "Found."
+
+    return Tool(look)
+
+
+@PROGRAMS.append
+def a_message_that_is_enqueued(world: World) -> Program:
+    made = program(*then_refund(world, enqueuing(world, "A minor.", SystemPromptPart("Be kind."))))
+    return dataclasses.replace(made, repeats={"look"})
+
+
+@PROGRAMS.append
+def a_message_that_is_enqueued_beside_an_approval(world: World) -> Program:
+    agent, _ = then_refund(world, enqueuing(world, "A minor."))
+    made = program(agent, {"main": [[Call("look"), Call("refund")], ["It is done."]]})
+    return dataclasses.replace(made, repeats={"look"})
+
+
+@PROGRAMS.append
+def a_message_that_is_enqueued_for_the_end(world: World) -> Program:
+    agent, script = then_refund(world, enqueuing(world, "Now refund it.", priority="when_idle"))
+    script["main"].insert(1, ["I have looked."])
+    return dataclasses.replace(program(agent, script), repeats={"look"})
 
 
 @PROGRAMS.append

@@ -19,7 +19,7 @@ from ag_ui.core import BaseEvent, RunAgentInput, StateSnapshotEvent
 from pydantic import TypeAdapter
 
 from .._limits import Duration
-from ..turns import Fail, Part, Postpone, Turn
+from ..turns import Fail, Part, Postpone, Turn, TurnState
 from ..turns._attempt import DEFAULT_WAIT, Restart, log
 from . import _content, _parts
 from ._ag_ui_reader import MESSAGE, Reader, for_answer
@@ -202,17 +202,25 @@ class _Thread:
             return None
         try:
             from ._pydantic_ai import PydanticRun
+            from ._pydantic_requests import Answered
         except ImportError as error:
             if "pydantic_ai.ui.ag_ui" in sys.modules:
                 raise ImportError(
                     "turns need Pydantic AI 2.86, or a later one that fits the adapter"
                 ) from error
             return None
-        return PydanticRun(self._turn, step, self._steps, self._earlier_parts() + self._parts)
+        turn = self._turn
+        earlier = (
+            Answered(it["id"], _content.of_earlier_turn(it)[1], self._is_suspect(it)) for it in turn.history
+        )
+        return PydanticRun(turn, step, self._steps, [*earlier, Answered(turn.id, [*self._parts], False)])
+
+    def _is_suspect(self, turn: TurnState) -> bool:
+        """A failed turn's own messages are left out like its images, as they may be why."""
+        return not self._has_earlier_media or turn["status"] == "failed"
 
     def _earlier_parts(self) -> list[Part]:
-        """A failed turn's own messages are left out like its images, as they may be why."""
-        turns = [it for it in self._turn.history if self._has_earlier_media and it["status"] != "failed"]
+        turns = [it for it in self._turn.history if not self._is_suspect(it)]
         return [part for it in turns for part in _content.of_earlier_turn(it)[1]]
 
     def _may_differ_from_pages(self) -> bool:

@@ -9,6 +9,7 @@ instead, and acts as before in every run that is not a turn's (journal 4642).
 
 from __future__ import annotations
 
+import asyncio
 import contextlib
 import dataclasses
 import functools
@@ -40,6 +41,7 @@ from ..turns import Part, Turn
 from . import _parts
 from ._json import as_json
 from ._pydantic_history import parts_of_response, parts_of_result, restored
+from ._pydantic_requests import Answered, Requests, with_requests
 from ._pydantic_steps import Json, Steps
 
 # The runs in progress, by their threads' ids and by their own, since a wrapper may change either.
@@ -50,9 +52,10 @@ _OF_A_RESPONSE = (PartStartEvent, PartDeltaEvent, PartEndEvent, FinalResultEvent
 class PydanticRun:
     """One run of any agent. It changes nothing unless that has an `AGUIAdapter` make the run."""
 
-    def __init__(self, turn: Turn, step: str, earlier: Sequence[str], history: list[Part]) -> None:
-        """`earlier` are the steps of the runs that it resumes, and `history` the parts of its messages."""
+    def __init__(self, turn: Turn, step: str, earlier: Sequence[str], history: list[Answered]) -> None:
+        """`earlier` are the steps of the runs that it resumes, and `history` has its messages' parts."""
         self._turn, self._step, self._earlier, self._history = turn, step, earlier, history
+        self._request: Json = {}
         # A wrapper may run several agents.
         self._steps: list[Steps] = []
         # What the run has raised. Its event has only the text.
@@ -69,6 +72,7 @@ class PydanticRun:
 
     async def events(self, events: AsyncGenerator[Any, None], request: Json) -> AsyncGenerator[Any, None]:
         """Passes the agent's events on. Meanwhile an adapter that is given the request finds this run."""
+        self._request = request
         _runs.update(dict.fromkeys(ids := (request["threadId"], request["runId"]), self))
         try:
             async with contextlib.aclosing(events):
@@ -91,27 +95,42 @@ class PydanticRun:
 
     def begin(self, original: Any, adapter: Any, options: dict[str, Any]) -> AsyncIterator[Any]:
         name, *earlier = (f"{it}/{len(self._steps)}" for it in (self._step, *self._earlier))
+        stream = _Stream()
         self._steps.append(steps := Steps(self._turn, name, earlier))
-        sanitize = adapter.sanitize_messages
-        adapter.sanitize_messages = lambda *given, **more: restored(
-            sanitize(*given, **more), adapter.run_input.messages, self._history
+        requests, sanitize = Requests(stream.put, steps.output_tools), adapter.sanitize_messages
+        adapter.sanitize_messages = lambda *given, **more: self._restored(
+            sanitize(*given, **more), adapter.run_input.messages
         )
         try:
             events = original(
-                adapter, **options | {"capabilities": [*(options.get("capabilities") or []), steps]}
+                adapter, **options | {"capabilities": [*(options.get("capabilities") or []), steps, requests]}
             )
         finally:
             del adapter.sanitize_messages
         is_text = _is_text(options.get("output_type") or adapter.agent.output_type)
-        return self._accepted(events, steps, is_text)
+        return self._accepted(stream.beside(events), steps, requests, is_text)
 
-    async def _accepted(self, events: Any, steps: Steps, is_text: bool) -> AsyncIterator[Any]:
+    def _restored(self, messages: list[Any], given: Sequence[Any]) -> list[Any]:
+        parts, owners = (
+            [part for it in self._history if not it.is_suspect for part in it.parts],
+            dict[int, str](),
+        )
+        messages = restored(messages, given, parts, owners)
+        return with_requests(messages, given, self._request, self._history, owners)
+
+    async def _accepted(
+        self, events: Any, steps: Steps, requests: Requests, is_text: bool
+    ) -> AsyncIterator[Any]:
         # The calls of output tools and their results, any of which may be rejected.
         output_events: list[Any] = []
         try:
             async for event in events:
                 is_held = steps.has_judges or not is_text
                 response, after = None, list[Any]()
+                if isinstance(event, list):
+                    for own in self._add(event):
+                        yield own
+                    continue
                 if isinstance(event, OutputToolCallEvent | OutputToolResultEvent):
                     output_events.append(event)
                     continue
@@ -123,6 +142,9 @@ class PydanticRun:
                     response = steps.responses[-1] if steps.responses else None
                     if is_held:
                         response, after = _with_output(response, event.result.output, output_events, steps)
+                    if isinstance(event.result.output, DeferredToolRequests):
+                        for own in self._add(requests.at_pause(event.result.all_messages())):
+                            yield own
                 if response:
                     for own in _events_of(response) if is_held else ():
                         yield own
@@ -139,6 +161,35 @@ class PydanticRun:
             raise
         finally:
             await events.aclose()
+
+
+class _Stream:
+    """A run's events, with lists of parts between them. Its own events wait for its model's first chunk."""
+
+    def __init__(self) -> None:
+        self._queue: asyncio.Queue[Any] = asyncio.Queue()
+
+    async def put(self, item: Any) -> None:
+        """Returns once that has been passed on."""
+        self._queue.put_nowait(item)
+        await self._queue.join()
+
+    async def beside(self, events: Any) -> AsyncGenerator[Any, None]:
+        async def pass_on() -> None:
+            async with contextlib.aclosing(events):
+                async for event in events:
+                    await self.put(event)
+
+        task = asyncio.create_task(pass_on())
+        task.add_done_callback(lambda _: self._queue.put_nowait(None))
+        try:
+            while (item := await self._queue.get()) is not None:
+                yield item
+                self._queue.task_done()
+            task.result()
+        finally:
+            task.cancel()
+            await asyncio.gather(task, return_exceptions=True)
 
 
 def _is_text(output_type: Any) -> bool:

@@ -32,7 +32,9 @@ from ._step_log import pieces_of, texts_in
 
 def parts_of_response(response: ModelResponse) -> list[Part]:
     is_plain = all(
-        isinstance(it, TextPart | ToolCallPart) and not it.provider_details for it in response.parts
+        isinstance(it, TextPart | ToolCallPart)
+        and not (it.provider_details or getattr(it, "tool_kind", None))
+        for it in response.parts
     )
     return [] if is_plain else _parts_of(response)
 
@@ -56,8 +58,13 @@ def _parts_of(message: ModelMessage) -> list[Part]:
     ]
 
 
-def restored(messages: list[ModelMessage], given: Sequence[Any], parts: list[Part]) -> list[ModelMessage]:
-    """`messages` are what Pydantic AI has made of AG-UI's `given`, and `parts` what those were made of."""
+def restored(
+    messages: list[ModelMessage], given: Sequence[Any], parts: list[Part], owners: dict[int, str]
+) -> list[ModelMessage]:
+    """`messages` are what Pydantic AI has made of AG-UI's `given`, and `parts` what those were made of.
+
+    `owners` gets the id of the call that each content has come with, by that part's own id.
+    """
     responses: defaultdict[object, list[ModelResponse]] = defaultdict(list)
     results: defaultdict[object, list[ModelRequest | None]] = defaultdict(list)
     for result, message in _kept_in(parts):
@@ -72,7 +79,9 @@ def restored(messages: list[ModelMessage], given: Sequence[Any], parts: list[Par
     ):
         kept[it["toolCallId"]].append(_take(results[_key(it["toolCallId"], it["content"])]))
     return [
-        _take(responses[_gist(it)]) or it if isinstance(it, ModelResponse) else _with_results(it, kept)
+        _take(responses[_gist(it)]) or it
+        if isinstance(it, ModelResponse)
+        else _with_results(it, kept, owners)
         for it in messages
     ]
 
@@ -99,7 +108,9 @@ def _kept_in(parts: list[Part]) -> Iterator[tuple[Part | None, Any]]:
                 result = part if _parts.kind_of(part) else None
 
 
-def _with_results(request: ModelRequest, kept: dict[str, list[ModelRequest | None]]) -> ModelRequest:
+def _with_results(
+    request: ModelRequest, kept: dict[str, list[ModelRequest | None]], owners: dict[int, str]
+) -> ModelRequest:
     parts: list[Any] = []
     # A result's content follows all the results of its response.
     content: list[Any] = []
@@ -109,6 +120,7 @@ def _with_results(request: ModelRequest, kept: dict[str, list[ModelRequest | Non
         elif own := _take(kept[part.tool_call_id]):
             parts.append(own.parts[0])
             content += own.parts[1:]
+            owners |= dict.fromkeys(map(id, own.parts[1:]), part.tool_call_id)
         else:
             parts.append(part)
     return dataclasses.replace(request, parts=parts + content)

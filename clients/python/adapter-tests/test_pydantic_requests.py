@@ -1,0 +1,159 @@
+"""A later run of a Pydantic AI agent has its requests as its own history had them."""
+
+from __future__ import annotations
+
+import asyncio
+import json
+from collections.abc import AsyncIterator, Callable
+from typing import Any
+
+import pytest
+from conftest import answering, latest
+from pydantic_ai import Agent, DeferredToolRequests, Tool
+from pydantic_ai.capabilities import Capability, ProcessHistory
+from pydantic_ai.models.function import DeltaToolCall, FunctionModel
+from pydantic_ai.ui.ag_ui import AGUIAdapter
+from test_langgraph_run import IMAGE, ask, reply
+
+from runnel.adapters import ag_ui
+from runnel.turns import Handler, Turn, Turns
+
+
+class Model:
+    """Calls the tools that the user names after "do", one after the other, all with one id."""
+
+    def __init__(self) -> None:
+        self.prompts: list[list[Any]] = []
+        self.is_hanging = asyncio.Event()
+
+    async def stream(self, messages: list[Any], _: Any) -> AsyncIterator[Any]:
+        parts = [
+            it for each in messages for it in each.parts if it.part_kind in ("user-prompt", "tool-return")
+        ]
+        # Pydantic AI gives this model its own notes in the user's role.
+        parts = [it for it in parts if not str(it.content).startswith("<")]
+        self.prompts.append([it.content for it in parts])
+        asked = max(at for at, it in enumerate(parts) if it.part_kind == "user-prompt")
+        content = parts[asked].content
+        words = (content if isinstance(content, str) else content[0]).partition("do ")[2].split()
+        match words[len(parts) - asked - 1 :]:
+            case ["hang"]:
+                self.is_hanging.set()
+                await asyncio.Event().wait()
+            case ["fail"]:
+                raise KeyError
+            case [name, *_]:
+                arguments = {"id": "shop"} if name == "load_capability" else {}
+                yield {0: DeltaToolCall(name, json.dumps(arguments), tool_call_id="0")}
+            case _:
+                yield "Done."
+
+    def handler(self, wrap: Callable[[Any], object] = id, **options: Any) -> Handler:
+        model = FunctionModel(stream_function=self.stream)
+        agent: Any = Agent(model, **{"output_type": [str, DeferredToolRequests]} | options)
+
+        def run(input: Any) -> AsyncIterator[Any]:
+            wrap(input)
+            return AGUIAdapter(agent, input).run_stream()
+
+        def answer(turn: Turn) -> AsyncIterator[Any]:
+            return ag_ui.run(run, turn, name="main")
+
+        return answer
+
+
+def masked(content: Any) -> Any:
+    if isinstance(content, list):
+        return [*map(masked, content)]
+    return content.replace("4111", "****") if isinstance(content, str) else content
+
+
+def mask(messages: list[Any]) -> list[Any]:
+    """It leaves what it has seen before alone."""
+    last = messages[-1].parts[-1]
+    last.content = masked(last.content)
+    return messages
+
+
+def card() -> str:
+    return "card 4111"
+
+
+def stock() -> str:
+    return "stock 7"
+
+
+MASKING: dict[str, Any] = {"tools": [card, stock], "capabilities": [ProcessHistory(mask)]}
+
+
+@pytest.mark.parametrize("ending", ["hang", "fail", "card hang", "card fail"])
+@pytest.mark.parametrize("has_image", [False, True])
+async def test_a_mask_outlasts_an_unfinished_turn(turns: Turns, ending: str, has_image: bool) -> None:
+    model, text = Model(), f"4111 do {ending}"
+    async with answering(turns, model.handler(**MASKING)):
+        await turns.send("c", [{"type": "text", "text": text}, IMAGE] if has_image else text)
+        if "hang" in ending:
+            await model.is_hanging.wait()
+            await turns.stop("c")
+        await latest(turns, status="stopped" if "hang" in ending else "failed")
+        await ask(turns, "then 4111")
+        await ask(turns, "bye")
+    first, *rest = model.prompts[-1]
+    assert rest == ["card ****"] * ending.count("card") + ["then ****", "bye"]
+    assert "****" in str(first) and "4111" not in str(model.prompts)
+    assert isinstance(first, list) == (has_image and "hang" in ending)
+
+
+@pytest.mark.parametrize("left_out", [0, 4])
+async def test_a_result_keeps_its_place_among_calls_of_one_id(turns: Turns, left_out: int) -> None:
+    def trim(input: Any) -> None:
+        del input.messages[: left_out if input.messages[-1].content == "bye" else 0]
+
+    model = Model()
+    async with answering(turns, model.handler(trim, **MASKING)):
+        for message in ("do card", "do stock card stock", "bye"):
+            await ask(turns, message)
+    whole = ["do card", "card ****", "do stock card stock", "stock 7", "card ****", "stock 7", "bye"]
+    assert model.prompts[-1] == whole[left_out // 2 :]
+
+
+async def test_what_a_wrapper_has_changed_stands(turns: Turns) -> None:
+    def forget(input: Any) -> None:
+        for message in (it for it in input.messages[:-1] if it.content):
+            message.content = "gone"
+
+    model = Model()
+    async with answering(turns, model.handler(forget, **MASKING)):
+        for message in ("4111 do card", "bye"):
+            await ask(turns, message)
+    assert model.prompts[-1] == ["gone", "gone", "bye"]
+
+
+async def test_requests_that_nothing_has_changed_are_not_stored(turns: Turns) -> None:
+    model = Model()
+    tools = [Tool(stock, requires_approval=True), card]
+    async with answering(turns, model.handler(tools=tools, system_prompt="Hi.", instructions=lambda: "Go.")):
+        for _ in range(2):
+            turn = await reply(turns, await ask(turns, "do card stock", "waiting"), True)
+            assert not any(it["type"] == "agent_message" for it in turn["parts"])
+
+
+async def test_a_summary_is_not_taken_for_the_user_s_message(turns: Turns) -> None:
+    def summarise(messages: list[Any]) -> list[Any]:
+        seen.append([it.content for each in messages for it in each.parts])
+        return [type(messages[0]).user_text_prompt("summary"), messages[-1]] if messages[1:] else messages
+
+    seen, model = list[Any](), Model()
+    async with answering(turns, model.handler(capabilities=[ProcessHistory(summarise)])):
+        for message in ("one", "two", "three"):
+            await ask(turns, message)
+    assert seen[-1] == ["one", "Done.", "two", "Done.", "three"]
+
+
+async def test_a_loaded_capability_stays_loaded(turns: Turns) -> None:
+    model, tools = Model(), [Tool(stock, requires_approval=True)]
+    shop = Capability(id="shop", description="Stock", tools=tools, defer_loading=True)
+    async with answering(turns, model.handler(capabilities=[shop])):
+        for message in ("do load_capability stock", "do stock"):
+            await reply(turns, await ask(turns, message, "waiting"), True)
+            assert model.prompts[-1][-1] == "stock 7"

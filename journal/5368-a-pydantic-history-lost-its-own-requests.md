@@ -1,0 +1,22 @@
+# 5368. A Pydantic AI agent's later runs lost what its history had in its requests
+
+**Found by** an independent test, three times. After an approval and in later turns:
+
+- a card's number that a processor had masked in the newest request reached the model whole;
+- a message that a tool had enqueued was gone;
+- a capability that the model had loaded was not, so its approved call was never made.
+
+**Cause.** Each run's history is made of AG-UI's events, which have a result as its tool returned it, and nothing else of a request. A call with a `tool_kind` also passed for a plain one.
+
+| Option | Verdict |
+|---|---|
+| Store the whole history with each run | It grows with the square of the conversation, has rejected answers, and ignores trims and wrappers. Not built. |
+| A part for each of the three | The next kind of part would be lost again. Not built. |
+| **Store a request where it differs from what the events said** | Chosen. A plain run stores nothing more. |
+
+A kept request takes the place of the user's message or of its results, unless a wrapper has changed those. After a failed turn only its text counts.
+Pydantic AI holds its events back until the model's first chunk, and a stop may come before that. So the run's events pass through a queue, into which a hook can put parts.
+
+**Left.** A summary, and a processor's edits of earlier requests or of responses, are not kept. A processor that does those runs over the whole history again. A loaded capability's instructions are given at the start of each later run, and not where it was loaded.
+
+**Tests.** `test_pydantic_requests.py`, and the programs with a processor and with enqueued messages. `compare` now lets a program name the tools that the manual says run again.
