@@ -1032,3 +1032,4 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [5366](5366-a-direct-result-was-no-answer.md) A LangChain tool's direct result was no answer.
 - [5367](5367-a-replay-forgot-a-delegate-s-usage.md) A replay forgot what a tool's agents had added to the run's usage.
 - [5368](5368-a-pydantic-history-lost-its-own-requests.md) A Pydantic AI agent's later runs lost what its history had in its requests.
+- [5369](5369-a-pydantic-tool-ran-before-its-call-was-shown.md) A Pydantic AI tool could run before the answer had its call.

@@ -157,3 +157,21 @@ async def test_a_loaded_capability_stays_loaded(turns: Turns) -> None:
         for message in ("do load_capability stock", "do stock"):
             await reply(turns, await ask(turns, message, "waiting"), True)
             assert model.prompts[-1][-1] == "stock 7"
+
+
+async def test_a_tool_runs_only_once_the_answer_has_its_call(turns: Turns) -> None:
+    parts, found = list[Any](), list[str]()
+
+    def card() -> None:
+        found.extend(it["type"] for it in parts)
+
+    async def slowly(turn: Turn) -> AsyncIterator[Any]:
+        async for part in Model().handler(tools=[card], output_type=[str, int])(turn):
+            for _ in range(20):
+                await turns.read("c")
+            parts.append(part)
+            yield part
+
+    async with answering(turns, slowly):
+        await ask(turns, "do card")
+    assert found == ["tool_call"]

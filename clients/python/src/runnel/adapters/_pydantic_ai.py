@@ -96,7 +96,7 @@ class PydanticRun:
     def begin(self, original: Any, adapter: Any, options: dict[str, Any]) -> AsyncIterator[Any]:
         name, *earlier = (f"{it}/{len(self._steps)}" for it in (self._step, *self._earlier))
         stream = _Stream()
-        self._steps.append(steps := Steps(self._turn, name, earlier))
+        self._steps.append(steps := Steps(self._turn, name, earlier, tell=stream.put))
         requests, sanitize = Requests(stream.put, steps.output_tools), adapter.sanitize_messages
         adapter.sanitize_messages = lambda *given, **more: self._restored(
             sanitize(*given, **more), adapter.run_input.messages

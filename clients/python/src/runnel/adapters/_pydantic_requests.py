@@ -10,7 +10,7 @@ from __future__ import annotations
 import dataclasses
 import json
 import uuid
-from collections.abc import Awaitable, Callable, Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from typing import Any
 
 from ag_ui.core import RunAgentInput
@@ -27,7 +27,7 @@ from pydantic_ai.messages import (
 
 from ..turns import Part
 from . import _parts
-from ._pydantic_steps import Json, packed, unpacked
+from ._pydantic_steps import Json, Tell, packed, unpacked
 from ._step_log import pieces_of, texts_in
 
 _OF = "pydantic-ai-request"
@@ -46,7 +46,7 @@ _LEFT_OUT = "[An attachment has been left out.]"
 class Requests(AbstractCapability[Any]):
     """For one run. `tell` returns once the answer has the parts."""
 
-    def __init__(self, tell: Callable[[list[Part]], Awaitable[None]], output_tools: set[str]) -> None:
+    def __init__(self, tell: Tell, output_tools: set[str]) -> None:
         self._tell, self._output_tools = tell, output_tools
         # The ids of the latest response's calls. None before the first.
         self._calls: list[str] | None = None

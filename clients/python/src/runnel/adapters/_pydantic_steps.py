@@ -16,7 +16,7 @@ import functools
 import json
 import zlib
 from collections import Counter
-from collections.abc import AsyncIterator, Iterator, Sequence
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterator, Sequence
 from typing import Any
 
 from pydantic import TypeAdapter
@@ -36,7 +36,7 @@ from pydantic_ai.messages import ModelMessage, ModelMessagesTypeAdapter, ModelRe
 from pydantic_ai.models import CompletedStreamedResponse, Model
 from pydantic_ai.models.wrapper import WrapperModel
 
-from ..turns import Turn
+from ..turns import Part, Turn
 from . import _parts, _values
 from ._changes import Changes, without_lost
 from ._json import as_json
@@ -44,6 +44,7 @@ from ._records import digest
 from ._step_log import StepLog
 
 Json = dict[str, Any]
+Tell = Callable[[list[Part]], Awaitable[None]]
 
 # A step may have about 1 MiB. A tool with a larger result runs again in a replay.
 _MAX_BYTES = 768 << 10
@@ -88,11 +89,20 @@ _caller: contextvars.ContextVar[_Caller | None] = contextvars.ContextVar("caller
 
 
 class Steps(AbstractCapability[Any]):
-    """For one run, which `name` tells from the turn's others. It resumes the runs named `earlier`."""
+    """For one run, which `name` tells from the turn's others. It resumes the runs named `earlier`.
+
+    The outermost has `tell`, which returns once the answer has the run's events so far, and then these parts.
+    """
 
     def __init__(
-        self, turn: Turn, name: str, earlier: Sequence[str] = (), outer: _Caller | None = None
+        self,
+        turn: Turn,
+        name: str,
+        earlier: Sequence[str] = (),
+        outer: _Caller | None = None,
+        tell: Tell | None = None,
     ) -> None:
+        self._tell = tell
         self._turn, self._name, self._earlier, self._outer = turn, name, earlier, outer
         self._root: Steps = outer.steps._root if outer else self
         self._loop: asyncio.AbstractEventLoop = outer.steps._loop if outer else asyncio.get_running_loop()
@@ -150,6 +160,9 @@ class Steps(AbstractCapability[Any]):
         live: list[Any] = []
 
         async def run() -> Json:
+            # A stop must not find a call running that the answer lacks, or has without its reasoning.
+            if self._tell:
+                await self._tell([])
             changes = self._changes.watch()
             with self._calling(name) as caller:
                 try:
