@@ -1,4 +1,4 @@
-"""A later run of a Pydantic AI agent has its requests as its own history had them."""
+"""A later run of a Pydantic AI agent has its requests as they were sent, and hears of every call."""
 
 from __future__ import annotations
 
@@ -9,13 +9,14 @@ from typing import Any
 
 import pytest
 from conftest import answering, latest
-from pydantic_ai import Agent, DeferredToolRequests, Tool
-from pydantic_ai.capabilities import Capability, ProcessHistory
+from pydantic_ai import Agent, DeferredToolRequests, ModelRetry, Tool, ToolOutput
+from pydantic_ai.capabilities import Capability, Hooks, ProcessHistory
 from pydantic_ai.models.function import DeltaToolCall, FunctionModel
 from pydantic_ai.ui.ag_ui import AGUIAdapter
 from test_langgraph_run import IMAGE, ask, reply
 
 from runnel.adapters import ag_ui
+from runnel.adapters._parts import CUT_SHORT
 from runnel.turns import Handler, Turn, Turns
 
 
@@ -175,3 +176,64 @@ async def test_a_tool_runs_only_once_the_answer_has_its_call(turns: Turns) -> No
     async with answering(turns, slowly):
         await ask(turns, "do card")
     assert found == ["tool_call"]
+
+
+@pytest.mark.parametrize("ending", ["stopped", "failed", "rejected"])
+async def test_the_next_model_hears_of_an_output_function_that_was_cut_short(
+    turns: Turns, ending: str
+) -> None:
+    model = Model()
+
+    async def pay() -> str:
+        model.is_hanging.set()
+        if ending == "stopped":
+            await asyncio.Event().wait()
+        raise ModelRetry("No.") if ending == "rejected" else KeyError
+
+    async with answering(turns, model.handler(output_type=[str, ToolOutput(pay, name="pay")])):
+        await turns.send("c", "do pay pay pay")
+        await model.is_hanging.wait()
+        if ending == "stopped":
+            await turns.stop("c")
+        turn = await latest(turns, status="stopped" if ending == "stopped" else "failed")
+        await ask(turns, "bye")
+    assert any(it["name"].startswith("tool-") for it in turn["steps"])
+    assert model.prompts[-1][1:-1] == ([] if ending == "rejected" else [CUT_SHORT])
+
+
+async def test_an_output_function_that_has_ended_is_not_called_again(turns: Turns) -> None:
+    model, payments = Model(), list[None]()
+
+    async def pay() -> str:
+        payments.append(None)
+        return "Paid."
+
+    async def hang_once(_: Any, *, result: Any) -> Any:
+        if not model.is_hanging.is_set():
+            model.is_hanging.set()
+            await asyncio.Event().wait()
+        return result
+
+    handler = model.handler(
+        output_type=ToolOutput(pay, name="pay"), capabilities=[Hooks(after_run=hang_once)]
+    )
+    await turns.send("c", "do pay")
+    async with answering(turns, handler):
+        await model.is_hanging.wait()
+    async with answering(turns, handler):
+        assert ((await latest(turns, status="completed"))["text"], len(payments)) == ("Paid.", 1)
+
+
+async def test_an_accepted_output_s_call_does_not_pass_for_one_that_was_cut_short(turns: Turns) -> None:
+    model, redact = Model(), Hooks(after_output_process=lambda _, *, output_context, output: masked(output))
+    handler = model.handler(output_type=[str, ToolOutput(card, name="card")], capabilities=[redact])
+
+    async def fail_at_the_end(turn: Turn) -> AsyncIterator[Any]:
+        async for part in handler(turn):
+            yield part
+        raise KeyError
+
+    async with answering(turns, fail_at_the_end):
+        assert (await ask(turns, "do card", "failed"))["text"] == "card ****"
+        await ask(turns, "bye", "failed")
+    assert model.prompts[-1] == ["do card", "bye"]

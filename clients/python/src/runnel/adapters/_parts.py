@@ -59,6 +59,14 @@ def tool_result(id: str, result: Any) -> Part:
     return {"type": "tool_result", "id": id, "result": result}
 
 
+def unshown_call(id: str, parts: list[Part]) -> Part:
+    """The parts of a call that readers must not get yet. They count if its turn ends without showing it.
+
+    The latest for an id stands, and one without parts takes the call back.
+    """
+    return {"type": OWN_MESSAGE, "of": "unshown-call", "result": [id, parts]}
+
+
 def media(content: list[Any]) -> Part:
     """Images or files of the answer itself, as AG-UI's content."""
     return {"type": "media", "content": content}
@@ -89,7 +97,7 @@ def kind_of(part: Part) -> str | None:
 
 def with_cut_calls(turn: TurnState, may_have_run: Callable[[str], bool] | None = None) -> list[Part]:
     """An earlier answer's parts, with a result for each call that lacks one and may have had its effect."""
-    parts, may_have_run = list(turn["parts"]), may_have_run or functools.partial(_may_have_run, turn)
+    parts, may_have_run = _with_unshown_calls(turn), may_have_run or functools.partial(_may_have_run, turn)
     latest = {part["id"]: part for part in parts if kind_of(part) in ("tool_call", "tool_result")}
     for id, call in latest.items():
         if call["type"] == "tool_call" and may_have_run(id):
@@ -98,6 +106,19 @@ def with_cut_calls(turn: TurnState, may_have_run: Callable[[str], bool] | None =
             later = (at for at in range(after, len(parts)) if kind_of(parts[at]) in ("text", USER_MESSAGE))
             parts.insert(next(later, len(parts)), tool_result(id, CUT_SHORT))
     return parts
+
+
+def _with_unshown_calls(turn: TurnState) -> list[Part]:
+    parts, later = list[Part](), set[str]()
+    for part in reversed(turn["parts"]):
+        match part:
+            case {"of": "unshown-call", "result": [str(id), list(own)]} if part["type"] == OWN_MESSAGE:
+                parts += reversed(own if id not in later and turn["status"] != "completed" else [])
+                later.add(id)
+            case _:
+                parts.append(part)
+                later.update([part["id"]] if kind_of(part) == "tool_call" else [])
+    return parts[::-1]
 
 
 def _may_have_run(turn: TurnState, id: str) -> bool:

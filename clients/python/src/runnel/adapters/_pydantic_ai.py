@@ -13,10 +13,11 @@ import asyncio
 import contextlib
 import dataclasses
 import functools
+import itertools
 import json
 import types
 import typing
-from collections.abc import AsyncGenerator, AsyncIterator, Iterator, Sequence
+from collections.abc import AsyncGenerator, AsyncIterator, Iterable, Iterator, Sequence
 from typing import Any
 
 from pydantic_ai import AgentRunResultEvent, BinaryContent, DeferredToolRequests
@@ -93,6 +94,9 @@ class PydanticRun:
         self._parts += parts
         return _events_of(ModelResponse(parts=[TextPart("")] if parts else []))
 
+    def _taking_back(self, calls: list[str]) -> Iterator[Any]:
+        yield from self._add([_parts.unshown_call(it, []) for it in calls])
+
     def begin(self, original: Any, adapter: Any, options: dict[str, Any]) -> AsyncIterator[Any]:
         name, *earlier = (f"{it}/{len(self._steps)}" for it in (self._step, *self._earlier))
         stream = _Stream()
@@ -126,7 +130,8 @@ class PydanticRun:
         try:
             async for event in events:
                 is_held = steps.has_judges or not is_text
-                response, after = None, list[Any]()
+                response = None
+                after: Iterable[Any] = ()
                 if isinstance(event, list):
                     for own in self._add(event):
                         yield own
@@ -150,6 +155,9 @@ class PydanticRun:
                         yield own
                     for own in self._add([*_files_of(response), *parts_of_response(response)]):
                         yield own
+                if isinstance(event, AgentRunResultEvent) and steps.has_judges:
+                    # Their arguments may have what a validator has taken out.
+                    after = itertools.chain(after, self._taking_back(steps.announced))
                 for own in after:
                     yield own
                 yield event

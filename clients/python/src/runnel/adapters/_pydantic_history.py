@@ -26,8 +26,8 @@ from pydantic_ai.messages import (
 
 from ..turns import Part
 from . import _content, _parts
-from ._pydantic_steps import packed, unpacked
-from ._step_log import pieces_of, texts_in
+from ._pydantic_steps import parts_of, unpacked
+from ._step_log import texts_in
 
 
 def parts_of_response(response: ModelResponse) -> list[Part]:
@@ -36,7 +36,7 @@ def parts_of_response(response: ModelResponse) -> list[Part]:
         and not (it.provider_details or getattr(it, "tool_kind", None))
         for it in response.parts
     )
-    return [] if is_plain else _parts_of(response)
+    return [] if is_plain else parts_of(response)
 
 
 def parts_of_result(event: FunctionToolResultEvent, tools: Any) -> list[Part]:
@@ -48,14 +48,7 @@ def parts_of_result(event: FunctionToolResultEvent, tools: Any) -> list[Part]:
     if event.content:
         # A capability's tool may speak with less authority than a user.
         own += tool_user_parts(tools, ToolCallPart(result.tool_name), event.content)
-    return _parts_of(ModelRequest(parts=own))
-
-
-def _parts_of(message: ModelMessage) -> list[Part]:
-    return [
-        {"type": _parts.OWN_MESSAGE, "of": "pydantic-ai", "result": piece}
-        for piece in pieces_of(packed(message))
-    ]
+    return parts_of(ModelRequest(parts=own))
 
 
 def restored(

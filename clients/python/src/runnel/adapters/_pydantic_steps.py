@@ -32,7 +32,13 @@ from pydantic_ai import (
 )
 from pydantic_ai.capabilities import AbstractCapability, CapabilityOrdering, Hooks
 from pydantic_ai.exceptions import ToolFailedError, ToolRetryError
-from pydantic_ai.messages import ModelMessage, ModelMessagesTypeAdapter, ModelResponse
+from pydantic_ai.messages import (
+    ModelMessage,
+    ModelMessagesTypeAdapter,
+    ModelResponse,
+    ThinkingPart,
+    ToolCallPart,
+)
 from pydantic_ai.models import CompletedStreamedResponse, Model
 from pydantic_ai.models.wrapper import WrapperModel
 
@@ -41,7 +47,7 @@ from . import _parts, _values
 from ._changes import Changes, without_lost
 from ._json import as_json
 from ._records import digest
-from ._step_log import StepLog
+from ._step_log import StepLog, pieces_of
 
 Json = dict[str, Any]
 Tell = Callable[[list[Part]], Awaitable[None]]
@@ -69,6 +75,13 @@ def packed(message: ModelMessage) -> str:
 
 def unpacked(text: str) -> Any:
     return ModelMessagesTypeAdapter.validate_json(zlib.decompress(base64.b64decode(text)))[0]
+
+
+def parts_of(message: ModelMessage) -> list[Part]:
+    return [
+        {"type": _parts.OWN_MESSAGE, "of": "pydantic-ai", "result": piece}
+        for piece in pieces_of(packed(message))
+    ]
 
 
 @dataclasses.dataclass
@@ -120,6 +133,8 @@ class Steps(AbstractCapability[Any]):
         self.would_repeat_tools = False
         self.tools: Any = None
         self.output_tools: set[str] = set()
+        # The ids of the calls of output functions, which the answer has in private parts.
+        self.announced: list[str] = []
         # The responses that have passed the hooks of their requests.
         self.responses: list[ModelResponse] = []
 
@@ -154,6 +169,46 @@ class Steps(AbstractCapability[Any]):
         self.tools = ctx.tool_manager
         if self._is_left:
             return await handler(args)
+        # A capability's own tool changes the run's state.
+        value = await self._call(ctx, call, lambda: handler(args), must_repeat=bool(tool_def.capability_id))
+        self.count(RunUsage(tool_calls=1))
+        return value
+
+    async def wrap_output_process(
+        self, ctx: RunContext[Any], *, output_context: Any, output: Any, handler: Any
+    ) -> Any:
+        """An output function may have effects as a tool has. The output's validators run in its step."""
+        call = output_context.tool_call
+        if self._is_left or ctx.partial_output or not (call and output_context.has_function):
+            return await handler(output)
+        await self._announce(call, ctx.messages)
+        try:
+            return await self._call(ctx, call, lambda: handler(output), is_output=True)
+        except _REFUSAL_ERRORS:
+            if self._tell:
+                await self._tell([_parts.unshown_call(call.tool_call_id, [])])
+            raise
+
+    async def _announce(self, call: ToolCallPart, messages: list[ModelMessage]) -> None:
+        """Readers get no output before it is accepted, but a later model must hear of a cut call."""
+        if self._tell:
+            parts = [_parts.tool_call(call.tool_call_id, call.tool_name, call.args_as_json_str())]
+            last = next(it for it in reversed(messages) if isinstance(it, ModelResponse))
+            if thoughts := [it for it in last.parts if isinstance(it, ThinkingPart)]:
+                own = parts_of(dataclasses.replace(last, parts=[*thoughts, call]))
+                parts += own if len(own) == 1 else []
+            self.announced.append(call.tool_call_id)
+            await self._tell([_parts.unshown_call(call.tool_call_id, parts)])
+
+    async def _call(
+        self,
+        ctx: RunContext[Any],
+        call: ToolCallPart,
+        function: Callable[[], Awaitable[Any]],
+        must_repeat: bool = False,
+        is_output: bool = False,
+    ) -> Any:
+        """A 429 inside an output function postpones the turn, since that is often a further agent."""
         # Some models give a later call the same id.
         self._calls[id := call.tool_call_id] += 1
         name = f"tool-{_prefix_of(self._name)}{self._calls[id]}-{_parts.call_digest(id)}"
@@ -166,7 +221,7 @@ class Steps(AbstractCapability[Any]):
             changes = self._changes.watch()
             with self._calling(name) as caller:
                 try:
-                    live.append(await handler(args))
+                    live.append(await function())
                     outcome = _outcome_of(live[0])
                 except _REFUSAL_ERRORS as error:
                     live.append(error)
@@ -179,13 +234,12 @@ class Steps(AbstractCapability[Any]):
                     live.append(question)
                     return asked | (_REPEATS if caller.has_spoken else _question_of(question))
                 except Exception:
-                    self._root.would_repeat_tools = True
+                    self._root.would_repeat_tools |= not is_output
                     raise
             changed = changes()
             if caller.delegated.requests:
                 changed["usage"] = _USAGE.dump_python(caller.delegated, mode="json")
-            # A capability's own tool changes the run's state.
-            if not outcome or caller.has_spoken or "lost" in changed or tool_def.capability_id:
+            if not outcome or caller.has_spoken or "lost" in changed or must_repeat:
                 return changed | _REPEATS
             return changed | outcome
 
@@ -201,14 +255,13 @@ class Steps(AbstractCapability[Any]):
                 live += refusals or [_values.decode(stored["value"])]
                 # The run's limits count it as they did.
                 ctx.usage.incr(delegated := _USAGE.validate_python(stored.get("usage", {})))
-                ctx.usage.tool_calls += not refusals
+                ctx.usage.tool_calls += not (refusals or is_output)
                 self.count(delegated)
         if not live:
             with self._calling(name):
-                live.append(await handler(args))
+                live.append(await function())
         if isinstance(live[0], (*_REFUSAL_ERRORS, ApprovalRequired, CallDeferred)):
             raise live[0]
-        self.count(RunUsage(tool_calls=1))
         return live[0]
 
     def count(self, usage: RunUsage) -> None:
