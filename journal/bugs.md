@@ -1026,3 +1026,14 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [5200](5200-a-read-began-early-while-half-were-unheard.md) A read since a time began early while half of the members were unheard.
 - [5204](5204-a-log-only-replica-was-never-probed.md) A log-only replica was never sent another entry after it and its leader had restarted.
 - [5205](5205-steal-stopped-a-rolling-upgrade.md) Steal on one node kept `cluster wait` from ending.
+- [5360](5360-a-place-is-judged-as-its-step-found-it.md) An edited object was not replaced, since its place was judged too late.
+- [5361](5361-large-changes-were-dropped-in-silence.md) Many changes that were too large together were dropped in silence.
+- [5362](5362-a-subgraph-s-draft-reached-readers.md) A subgraph's draft reached readers before the graph had kept it.
+- [5363](5363-a-failed-node-was-held-in-the-wrong-place.md) A failed node was held in the wrong place.
+- [5364](5364-usage-lacked-the-models-of-ai-sdk-tools.md) Usage lacked the models that an AI SDK tool called.
+- [5365](5365-a-stop-undid-a-graph-s-masking.md) A stop undid a graph's masking of the user's message.
+- [5366](5366-a-direct-result-was-no-answer.md) A LangChain tool's direct result was no answer.
+- [5367](5367-a-replay-forgot-a-delegate-s-usage.md) A replay forgot what a tool's agents had added to the run's usage.
+- [5368](5368-a-pydantic-history-lost-its-own-requests.md) A Pydantic AI agent's later runs lost what its history had in its requests.
+- [5369](5369-a-pydantic-tool-ran-before-its-call-was-shown.md) A Pydantic AI tool could run before the answer had its call.
+- [5370](5370-a-stop-hid-an-output-function.md) A stop hid a Pydantic AI output function's call.
