@@ -10,7 +10,7 @@ use runnel_proto::Code;
 use serde::{Deserialize, Serialize};
 
 use crate::conversation::transfer::{export, import};
-use crate::conversation::{index, removal, watch, writes};
+use crate::conversation::{index, proviso, removal, watch, writes};
 use crate::feed::{self, consumer};
 use crate::io::{Io, refused};
 use crate::json::encode;
@@ -108,8 +108,8 @@ pub fn begin(
     let topic = Topic::new(io, registry.clone(), topic, max_bytes);
     match op {
         Op::Open(open) => task(topic.open(open)),
-        Op::Send(message) => task(writes::send(topic, message)),
-        Op::Stop(stop) => task(writes::stop(topic, stop)),
+        Op::Send(message) => task(proviso::answer(topic.clone(), writes::send(topic, message))),
+        Op::Stop(stop) => task(proviso::answer(topic.clone(), writes::stop(topic, stop))),
         Op::Reply(reply) => task(writes::reply(topic, reply)),
         Op::Cancel(cancel) => task(writes::cancel(topic, cancel)),
         Op::Rename { conversation, title } => task(writes::rename(topic, conversation, title)),

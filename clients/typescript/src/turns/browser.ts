@@ -102,7 +102,7 @@ export interface PendingReply {
 }
 
 export type TurnEvent<Content = unknown> =
-  | { type: "snapshot"; turns: TurnState<Content>[]; more?: true; resumes?: true; first?: number }
+  | { type: "snapshot"; turns: TurnState<Content>[]; more?: true; resumes?: true; first?: number; time?: number }
   | { type: "turn"; turn: TurnState<Content> }
   | { type: "text"; id: string; text: string; index?: number; part?: Part }
   | { type: "part"; id: string; index: number; part: Part }
@@ -142,6 +142,9 @@ const HIDDEN_POLL_MS = 10_000;
 const MARK_LIFE_MS = 30 * 86_400_000;
 const MARK_PREFIX = "runnel-last-click ";
 const UNFINISHED: readonly Status[] = ["queued", "running", "postponed", "waiting", "parked"];
+
+/** The status of a request whose `proviso` is not met. */
+const UNMET = 412;
 
 /** Ends the sending of a reply with success. */
 const COUNTED = Symbol("counted");
@@ -495,6 +498,8 @@ export class Conversation<Content = unknown> {
   readonly #tabs: InstanceType<typeof BroadcastChannel> | undefined;
   /** Whether `close` has been called. After a mere final error, clicks are still stored and heard. */
   #isRetired = false;
+  /** How far the servers' clock is at least ahead of `performance.now()`, once one of them has said its time. */
+  #clockLead: number | undefined;
 
   /**
    * @param url The conversation's address, such as `/chat/42`.
@@ -788,6 +793,7 @@ export class Conversation<Content = unknown> {
           this.turns = events.reduce(applyEvent, before);
           for (const event of events) {
             if (event.type !== "snapshot") continue;
+            this.#noteTime(event.time);
             if (!event.resumes) this.hasEarlier = !!event.more;
             if (!event.resumes || event.first) this.#possibleTrims++;
           }
@@ -860,20 +866,38 @@ export class Conversation<Content = unknown> {
   async #post(route: string, id: string, body: string, isReceipt: IsReceipt): Promise<void> {
     const request = `${route} ${id}`;
     const deadline = performance.now() + REPEAT_FOR_MS + uploadMsOf(body);
+    // An attempt that waits in a frozen server must not act after a deletion. So each names the conversation that this
+    // page has seen, or else the time at which this page stops waiting for it.
+    let [seen, isSeenDeleted, isUnclear]: [string | undefined, boolean, boolean] = [undefined, false, false];
     for (let failures = 0; ; await pause(failures++)) {
+      seen = isSeenDeleted ? undefined : (seen ?? this.turns[this.turns.length - 1]?.cursor);
+      const proviso = seen ? { seen } : { not_after: this.#serversTime() + SILENCE_MS + uploadMsOf(body) };
       try {
-        await this.#attempt(route, body, isReceipt);
+        await this.#attempt(route, `${body.slice(0, -1)},"proviso":${JSON.stringify(proviso)}}`, isReceipt);
         this.#inDoubt.delete(request);
         return;
       } catch (error) {
         const isRefusal = error instanceof HttpError && error.status < 500;
         if (!isRefusal) this.#inDoubt.add(request);
+        isUnclear ||= !isRefusal;
+        // If an earlier attempt may have been deleted with the conversation, a repeat would bring it back.
+        const needsOtherProviso = isRefusal && error.status === UNMET && !(seen && isUnclear);
+        if (needsOtherProviso && seen) isSeenDeleted = true;
         // A refusal speaks only for its own attempt. An earlier one may still be waiting in a frozen server.
-        if ((isRefusal && error.isFinal) || performance.now() + retryAfterOf(error) > deadline)
+        const isFinal = isRefusal && error.isFinal && !needsOtherProviso;
+        if (isFinal || performance.now() + retryAfterOf(error) > deadline)
           throw this.#inDoubt.has(request) ? new UnknownOutcome(id, error) : error;
         await sleep(retryAfterOf(error));
       }
     }
+  }
+
+  #noteTime(time: unknown): void {
+    if (typeof time === "number") this.#clockLead = time - performance.now();
+  }
+
+  #serversTime(): number {
+    return this.#clockLead === undefined ? Date.now() : Math.floor(performance.now() + this.#clockLead);
   }
 
   /** A message that is held up must not let the wait time out, but an earlier stop of its turn comes first. */
@@ -910,6 +934,7 @@ export class Conversation<Content = unknown> {
     const response = await request(`${this.#url}/${route}`, init);
     if (response.ok) return response;
     const body = await response.text();
+    if (response.status === UNMET) this.#noteTime(fieldOf(body, "time"));
     const detail = fieldOf(body, "detail");
     const message = typeof detail === "string" ? detail : body || `the server answered ${response.status}`;
     throw new HttpError(response.status, message, retryAfterIn(response));

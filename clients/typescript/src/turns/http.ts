@@ -7,7 +7,7 @@ import { BROWSER_JS } from "./browser-text.js";
 import { HttpError } from "./browser.js";
 import type { Link } from "./link.js";
 import { TRACE_HEADERS, activeHeaders } from "./tracing.js";
-import { Busy, LINK, NotWaiting, type Turns, type WhenBusy } from "./turns.js";
+import { Busy, LINK, NotWaiting, SEND, type Turns, type WhenBusy } from "./turns.js";
 
 const MAX_PAGE_TURNS = 100;
 /** The piece of events which says that a conversation has begun under the name. It may be somebody else's. */
@@ -83,8 +83,9 @@ export function fetchHandler<Content>(
     // The core refuses an id, a key or a name that is not text.
     const id = (body.id ?? undefined) as string | undefined;
     if (action === "stop") {
-      await turns.stop(conversation, id, { key: (body.key ?? undefined) as string | undefined });
-      return new Response(null, { status: 204 });
+      const { key, proviso } = body;
+      const unmet = await turns[LINK].ask<unknown>("stop", { conversation, id, key, proviso });
+      return unmet ? Response.json(unmet, { status: 412 }) : new Response(null, { status: 204 });
     }
     if (action === "reply") {
       await turns.reply(conversation, id ?? "", body.value, { name: body.name as string | undefined });
@@ -95,8 +96,9 @@ export function fetchHandler<Content>(
       activeHeaders() ??
       Object.fromEntries([...request.headers].filter(([name]) => TRACE_HEADERS.includes(name)));
     const parent = body.parent as string | null | undefined;
-    const sent = await turns.send(conversation, body.content as Content, { id, parent, whenBusy, headers });
-    return Response.json({ id: sent }, { status: 202 });
+    const settings = { id, parent, whenBusy, headers };
+    const { unmet, ...sent } = await turns[SEND](conversation, body.content as Content, settings, body.proviso);
+    return unmet ? Response.json(unmet, { status: 412 }) : Response.json(sent, { status: 202 });
   }
 
   return (request) => route(request).catch(errorResponse);

@@ -37,6 +37,8 @@ const CLEANUP_MS = 1_000;
 
 /** Gives the routes a `Turns`' own link. */
 export const LINK = Symbol("link");
+/** Lets the routes send with a request's proviso. */
+export const SEND = Symbol("send");
 
 /** "queue" answers the message afterwards, "interrupt" stops all earlier turns, and "reject" throws `Busy`. */
 export type WhenBusy = "queue" | "interrupt" | "reject";
@@ -156,17 +158,27 @@ export class Turns<Content = unknown> {
   /** Stores a user's message, which is any JSON value, and answers with the id of its turn. */
   async send(conversation: string, content: Content, options: SendTurnOptions = {}): Promise<string> {
     limits.checkOptions(options, ["id", "parent", "whenBusy", "headers"]);
+    return (await this[SEND](conversation, content, options)).id;
+  }
+
+  /** @hidden */
+  async [SEND](
+    conversation: string,
+    content: Content,
+    options: SendTurnOptions,
+    proviso?: unknown,
+  ): Promise<{ id: string; unmet: unknown }> {
     const { id = randomUUID(), parent, whenBusy = "queue", headers = {} } = options;
     const trace = headers?.traceparent ? undefined : activeHeaders();
-    await this[LINK].ask("send", {
-      ...{ conversation, id },
+    const unmet = await this[LINK].ask<unknown>("send", {
+      ...{ conversation, id, proviso },
       headers: trace ? { ...trace, ...headers } : headers,
       content: content ?? null,
       is_id_new: options.id === undefined,
       parent: parent === undefined ? null : [parent],
       when_busy: whenBusy,
     }).catch(throwing(Busy));
-    return id;
+    return { id, unmet };
   }
 
   /** This server's metrics for the topic, in Prometheus's text format. See docs/operate/monitoring.md. */

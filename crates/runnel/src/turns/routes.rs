@@ -94,11 +94,10 @@ async fn dispatch(
         "messages" => routes.send(call, routes.body(&head.headers, body).await?, &head.headers).await,
         _ => {
             let body = routes.body(&head.headers, body).await?;
-            let call = ["id", "key", "name", "value"]
+            let call = ["id", "key", "name", "value", "proviso"]
                 .iter()
                 .fold(call, |call, name| call.with(name, body.raw(name)));
-            routes.link.ask(action, &call.encode()).await?;
-            Ok(StatusCode::NO_CONTENT.into_response())
+            routes.write(action, call, StatusCode::NO_CONTENT).await
         }
     }
 }
@@ -144,10 +143,18 @@ impl Routes {
             .with("is_id_new", given_id.is_none())
             .with("content", content)
             .with("parent", body.raw("parent").map(|parent| [parent]))
+            .with("proviso", body.raw("proviso"))
             .with("when_busy", &self.when_busy)
             .with("headers", std::collections::BTreeMap::from_iter(trace));
-        self.link.ask("send", &call.encode()).await?;
-        Ok((StatusCode::ACCEPTED, Json(answer)).into_response())
+        self.write("send", call, (StatusCode::ACCEPTED, Json(answer))).await
+    }
+
+    async fn write(&self, op: &str, call: Fields, receipt: impl IntoResponse) -> Result<Response, Problem> {
+        let unmet = self.link.ask(op, &call.encode()).await?;
+        Ok(match serde_json::from_str::<Option<Fields>>(&unmet).expect("the engine has written it") {
+            Some(unmet) => (StatusCode::PRECONDITION_FAILED, Json(unmet)).into_response(),
+            None => receipt.into_response(),
+        })
     }
 
     async fn page(&self, call: Fields, range: Range) -> Result<Response, Problem> {

@@ -4,6 +4,7 @@ mod cold;
 pub mod index;
 mod load;
 pub mod memory;
+pub mod proviso;
 mod recall;
 pub mod removal;
 mod title;

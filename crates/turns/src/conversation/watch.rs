@@ -221,7 +221,9 @@ impl Watcher {
         }
         let turns: Vec<u64> =
             self.conversation.transcript.turns.range(start..).map(|(&seq, _)| seq).collect();
-        let head = format!(r#"{{"type":"snapshot",{flag}"turns":["#);
+        // A page counts the `not_after` of its requests from this.
+        let time = self.request.sse.then(|| format!(r#""time":{},"#, self.conversation.topic.io.time()));
+        let head = format!(r#"{{"type":"snapshot",{flag}{}"turns":["#, time.unwrap_or_default());
         if self.request.sse {
             self.unsent.extend(["data: ", &head]);
         }

@@ -16,6 +16,7 @@ use runnel_proto::{Code, Position};
 use serde::Deserialize;
 use serde_json::Value;
 
+use super::proviso::Proviso;
 use super::{Conversation, GONE, Want, index, removal};
 use crate::io::{outgoing, refused, unless};
 use crate::json::{Json, Object};
@@ -54,6 +55,7 @@ pub struct Message {
     headers: BTreeMap<String, String>,
     /// Absent for the previous turn, and otherwise a list of one id or null.
     parent: Option<[Option<String>; 1]>,
+    proviso: Option<Proviso>,
 }
 
 #[derive(Deserialize)]
@@ -61,6 +63,7 @@ pub struct Stop {
     conversation: String,
     id: Option<String>,
     key: Option<String>,
+    proviso: Option<Proviso>,
 }
 
 #[derive(Deserialize)]
@@ -131,8 +134,8 @@ impl Conversation {
 
     /// Appends to the conversation that was read, and says no if that is gone. Its name may have passed to somebody else.
     async fn append_unless_deleted(&self, append: Append) -> Outcome<bool> {
-        let append =
-            Append { mode: Mode::Existing.into(), expected_life: self.transcript.position.life, ..append };
+        let expected_life = append.expected_life.max(self.transcript.position.life);
+        let append = Append { mode: Mode::Existing.into(), expected_life, ..append };
         Ok(unless(&[Code::NoSuchChannel, Code::WrongPosition], self.append(append).await)?.is_some())
     }
 }
@@ -154,9 +157,13 @@ impl Message {
             .iter()
             .map(|(name, value)| Header { name: name.clone(), value: value.clone().into() });
         let message = Send { headers: headers.collect(), ..outgoing(record) };
-        match self.when_busy {
+        let append = match self.when_busy {
             WhenBusy::Interrupt => conversation.waking(Some(message), WAKE_ANY),
             _ => Append { messages: vec![message], ..Append::default() },
+        };
+        match self.proviso {
+            Some(proviso) => proviso.bind(append, &conversation.topic.io),
+            None => append,
         }
     }
 
@@ -212,6 +219,7 @@ impl Message {
         if !self.is_id_new && conversation.has_id(&self.id).await? {
             return Ok(false);
         }
+        self.proviso.iter().try_for_each(|it| it.check(conversation, true))?;
         if self.when_busy == WhenBusy::Reject
             && transcript.unfinished().any(|turn| turn.seq > standing.committed)
         {
@@ -301,10 +309,14 @@ pub async fn send(topic: Topic, message: Message) -> Outcome<()> {
         if message.when_busy == WhenBusy::Reject {
             conversation.load(Want::Last(0)).await?;
         } else if let loaded @ (None | Some(false)) = conversation.load_if_allowed(can_do_without).await? {
+            message.proviso.iter().try_for_each(|it| it.check(&conversation, loaded.is_some()))?;
             let append =
                 Append { expected_last: loaded.and(measured), ..message.to_append(&conversation, false) };
             let Some(appended) = unless(&[Code::WrongPosition], conversation.append(append).await)? else {
-                continue;
+                match message.proviso.filter(|_| loaded.is_none()) {
+                    Some(proviso) => return Err(proviso.refusal()),
+                    None => continue,
+                }
             };
             drop(ticket);
             if loaded.is_some() {
@@ -358,7 +370,7 @@ pub async fn send(topic: Topic, message: Message) -> Outcome<()> {
 }
 
 /// One that ends a turn requires no position, since the order of the records says which turn a stop ends.
-pub async fn stop(topic: Topic, Stop { conversation: name, id, key }: Stop) -> Outcome<()> {
+pub async fn stop(topic: Topic, Stop { conversation: name, id, key, proviso }: Stop) -> Outcome<()> {
     id.iter().try_for_each(|id| check_label("a turn's id", id))?;
     key.iter().try_for_each(|key| check_label("a stop's key", key))?;
     let _ticket = Ticket::wait(&topic, &name).await?;
@@ -366,6 +378,8 @@ pub async fn stop(topic: Topic, Stop { conversation: name, id, key }: Stop) -> O
     let can_do_without = |info: &ChannelInfo| id.is_some() || key.is_none() || !has_failures(info);
     let loaded = conversation.load_if_allowed(can_do_without).await?;
     let (may_read, transcript) = (loaded.is_some(), &conversation.transcript);
+    // Each append below is bound to the life that has been loaded, so this check holds however late that comes.
+    proviso.iter().try_for_each(|it| it.check(&conversation, may_read))?;
     let is_repeat = key.as_ref().is_some_and(|key| transcript.summary.stop_keys.contains(key));
     let target = transcript.unfinished().find(|turn| !is_repeat && Some(&turn.id) == id.as_ref());
     let wake = if id.is_none() && !is_repeat {
@@ -402,7 +416,10 @@ pub async fn stop(topic: Topic, Stop { conversation: name, id, key }: Stop) -> O
             return Ok(());
         }
     }
-    let append = conversation.waking(is_needed.then(|| outgoing(record)), wake);
+    let mut append = conversation.waking(is_needed.then(|| outgoing(record)), wake);
+    if let Some(Proviso::Seen(cursor)) = proviso {
+        append.expected_life = cursor.position.life;
+    }
     conversation.append_unless_deleted(append).await.map(drop)
 }
 

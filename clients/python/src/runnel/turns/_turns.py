@@ -105,6 +105,19 @@ class Turns:
             headers: They reach the handler, but not the watchers. Unless they have a `traceparent`, that of
                 OpenTelemetry's active span is added.
         """
+        return (await self._send(conversation, content, id, parent, when_busy, headers))[0]
+
+    async def _send(
+        self,
+        conversation: str,
+        content: Any,
+        id: str | None,
+        parent: str | EllipsisType | None,
+        when_busy: WhenBusy,
+        headers: Mapping[str, str] | None,
+        proviso: object = None,
+    ) -> tuple[str, object]:
+        """Gives the turn's id, and a route's answer if the request's proviso is unmet."""
         own_id = str(uuid.uuid4()) if id is None else id
         trace = {} if headers and "traceparent" in headers else tracing.active_headers()
         sending = self._link.ask(
@@ -116,9 +129,9 @@ class Turns:
             parent=None if parent is ... else [parent],
             when_busy=when_busy,
             headers=trace | dict(headers or {}),
+            proviso=proviso,
         )
-        await _raising(Busy, sending)
-        return own_id
+        return own_id, await _raising(Busy, sending)
 
     async def stop(self, conversation: str, id: str | None = None, *, key: str | None = None) -> None:
         """Stops a turn, wherever it runs, or else the oldest that is unfinished and not yet stopped.

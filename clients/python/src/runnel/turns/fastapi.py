@@ -14,7 +14,7 @@ from pathlib import Path
 from typing import Any, Literal
 
 from fastapi import APIRouter, FastAPI, HTTPException, Request, Response
-from fastapi.responses import FileResponse, StreamingResponse
+from fastapi.responses import FileResponse, JSONResponse, StreamingResponse
 from fastapi.routing import APIRoute
 
 from .._client import Client
@@ -196,8 +196,8 @@ def router(
             found = await routes.turns.page(conversation, last=last, before=before)
         return Response(encode(found), media_type="application/json", headers={"Cache-Control": "no-store"})
 
-    @routes.post("/{conversation:path}/messages", status_code=202)
-    async def send(conversation: str, request: Request) -> dict[str, str]:
+    @routes.post("/{conversation:path}/messages", status_code=202, response_model=dict[str, str])
+    async def send(conversation: str, request: Request) -> dict[str, str] | Response:
         await access.check(request, conversation)
         body = await _json_of(routes.turns, request)
         if "content" not in body:
@@ -207,18 +207,19 @@ def router(
         }
         with _http_errors():
             content, id, parent = body["content"], body.get("id"), body.get("parent", ...)
-            return {
-                "id": await routes.turns.send(
-                    conversation, content, id=id, parent=parent, when_busy=when_busy, headers=headers
-                )
-            }
+            id, unmet = await routes.turns._send(
+                conversation, content, id, parent, when_busy, headers, body.get("proviso")
+            )
+        return JSONResponse(unmet, 412) if unmet else {"id": id}
 
-    @routes.post("/{conversation:path}/stop", status_code=204)
-    async def stop(conversation: str, request: Request) -> None:
+    @routes.post("/{conversation:path}/stop", status_code=204, response_model=None)
+    async def stop(conversation: str, request: Request) -> Response | None:
         await access.check(request, conversation)
         body = await _json_of(routes.turns, request)
+        fields = {name: body.get(name) for name in ("id", "key", "proviso")}
         with _http_errors():
-            await routes.turns.stop(conversation, body.get("id"), key=body.get("key"))
+            unmet = await routes.turns._link.ask("stop", conversation=conversation, **fields)
+        return JSONResponse(unmet, 412) if unmet else None
 
     @routes.post("/{conversation:path}/reply", status_code=204)
     async def reply(conversation: str, request: Request) -> None:
