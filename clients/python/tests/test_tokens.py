@@ -145,12 +145,15 @@ async def test_topics_that_are_not_marked_for_turns_are_opened_only_with_admin(
     async with connect("ops --admin") as ops:
         for topic in ("turns", "turns.output"):
             await ops.admin.create_topic(topic, history=float("inf"))
-        async with connect("agent --send --consume") as client:
-            with pytest.raises(runnel.Refused, match="--holds-turns true"):
-                await Turns.open(client)
-            assert not any(topic.holds_turns for topic in await ops.admin.topics())
+        async with connect("ada --read") as reader, connect("agent --send --consume") as agent:
+            for client in (reader, agent):
+                with pytest.raises(runnel.Refused, match="--holds-turns true"):
+                    await Turns.open(client)
+                assert not any(topic.holds_turns for topic in await ops.admin.topics())
             await Turns.open(ops)
-            await Turns.open(client)
+            assert sum(topic.holds_turns for topic in await ops.admin.topics()) == 2
+            for client in (reader, agent):
+                await Turns.open(client)
     assert "could not mark" not in caplog.text
 
 
