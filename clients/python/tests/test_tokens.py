@@ -355,34 +355,89 @@ async def test_a_stop_reaches_a_handler_whose_step_waits_for_a_quota(
         await until(is_cancelled.is_set)
 
 
-@pytest.mark.xfail(strict=True, reason="a step waits for as long as its record is refused")
-async def test_a_step_that_a_quota_keeps_out_ends_by_its_deadline(guarded: Cluster, clean_loop: None) -> None:
-    has_result, is_refused = asyncio.Event(), asyncio.Event()
+@pytest.mark.parametrize("record", ["begin", "result"])
+async def test_a_step_that_a_quota_keeps_out_ends_by_its_deadline(
+    record: str, guarded: Cluster, clean_loop: None
+) -> None:
+    runs: list[int] = []
+    endings: list[type[BaseException]] = []
 
     async def answer(turn: Turn) -> AsyncIterator[str]:
+        if record == "begin" and turn.attempt == 1:
+            await fill_quota()
         try:
-            yield await turn.step("fill", fill_quota)
-        except runnel.Refused as error:
-            if error.code == Code.QUOTA_EXCEEDED:
-                is_refused.set()
+            yield str(len(await turn.step("tool", partial(tool, turn.attempt))))
+        except BaseException as error:
+            endings.append(type(error))
+            raise
 
-    async def fill_quota() -> str:
+    async def tool(attempt: int) -> str:
+        runs.append(attempt)
+        if record == "result":
+            await fill_quota()
+        return "x" * 10_000
+
+    async def fill_quota() -> None:
         with pytest.raises(runnel.Refused, match="QUOTA_EXCEEDED"):
             for _ in range(1000):
-                await agent.send("c", "x" * 10_000, topic="turns")
-        has_result.set()
-        return "x" * 10_000
+                await agent.send("filler", "x" * 10_000, topic="turns.output")
 
     async with (
         client_of_turns(guarded, "ops --admin") as ops,
-        client_of_turns(guarded, "agent --send --consume --quota-stored-bytes 50KiB", 5) as agent,
+        client_of_turns(guarded, "agent --send --consume --quota-stored-bytes 50KiB", 10) as agent,
         background() as spawn,
     ):
-        await (await Turns.open(ops)).send("c", "?")
+        await (turns := await Turns.open(ops)).send("c", "?")
         await agent.admin.describe()
         spawn((await Turns.open(agent)).serve(answer, deadline=PATIENCE))
-        await until(has_result.is_set)
-        await asyncio.wait_for(is_refused.wait(), 7)
+        # An error would pass for the tool's own.
+        await until(lambda: endings)
+        assert endings == [asyncio.CancelledError]
+        await ops.delete("filler", topic="turns.output", force=True)
+        await completed(turns, "c")
+        [turn] = await turns.read("c")
+        assert (turn["text"], runs) == ("10000", [1 if record == "result" else 2])
+
+
+async def test_a_turn_whose_text_overdraws_a_quota_in_each_attempt_gets_past_its_step(
+    guarded: Cluster, clean_loop: None
+) -> None:
+    runs: list[int] = []
+
+    async def answer(turn: Turn) -> AsyncIterator[str]:
+        # In the place of a long text, whose refusal the handler would not see.
+        if "tool" not in turn.steps:
+            with pytest.raises(runnel.Refused, match="QUOTA_EXCEEDED"):
+                for _ in range(1000):
+                    await agent.send("filler", "x" * 10_000, topic="turns.output")
+        await turn.step("tool", partial(runs.append, turn.attempt))
+        yield "done"
+
+    async def makes_room() -> bool:
+        """Does so only between attempts."""
+        if ended:
+            await ops.delete("filler", topic="turns.output", force=True)
+            ended.clear()
+        return await statuses(turns) == ["completed"]
+
+    async def noting_ends(turn: Turn) -> AsyncIterator[str]:
+        try:
+            async for chunk in answer(turn):
+                yield chunk
+        finally:
+            ended.append(turn.attempt)
+
+    ended: list[int] = []
+    async with (
+        client_of_turns(guarded, "ops --admin") as ops,
+        client_of_turns(guarded, "agent --send --consume --quota-stored-bytes 50KiB", 10) as agent,
+        background() as spawn,
+    ):
+        await (turns := await Turns.open(ops)).send("c", "?")
+        await agent.admin.describe()
+        spawn((await Turns.open(agent)).serve(noting_ends, deadline=PATIENCE))
+        await until(makes_room)
+        assert runs == [2]
 
 
 async def test_a_step_that_is_too_large_for_a_quota_raises(guarded: Cluster, clean_loop: None) -> None:

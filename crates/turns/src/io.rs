@@ -281,8 +281,12 @@ impl Io {
 
     /// Like [`append`](Self::append), but only a shared deadline ends the wait.
     pub async fn append_patiently(&self, channel: Channel, append: Append) -> Outcome<Appended> {
-        let call = || self.call(Operation::Append(channel.clone(), Box::new(append.clone())));
-        match Patience::new(self).repeat(call).await?.check_verdict(!append.messages.is_empty())? {
+        Patience::new(self).repeat(|| self.append_once(channel.clone(), append.clone())).await
+    }
+
+    pub async fn append_once(&self, channel: Channel, append: Append) -> Outcome<Appended> {
+        let has_messages = !append.messages.is_empty();
+        match self.call(Operation::Append(channel, Box::new(append))).await?.check_verdict(has_messages)? {
             Reply::Appended(appended) => Ok(appended),
             _ => Err(Failure::unfitting_answer()),
         }

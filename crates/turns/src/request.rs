@@ -135,7 +135,7 @@ pub fn begin(
         Op::Metrics {} => task(ready(Ok(topic.with_metrics(|metrics| metrics.to_text(&topic.name))))),
         Op::Sweep { quiet } => task(async move { outputs::sweep(&topic, quiet).await }),
         Op::Attempt { attempt, note } => {
-            task(draft::take_note(lock(registry).drafts.get(&attempt).cloned(), note))
+            task(draft::take_note(topic.io, attempt, lock(registry).drafts.get(&attempt).cloned(), note))
         }
     }
 }

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use futures_channel::oneshot;
-use runnel_client_core::Outcome;
+use runnel_client_core::{Failure, Outcome};
 use runnel_proto::name::PRIVATE_HEADER;
 use runnel_proto::{Code, Error};
 use serde::Deserialize;
@@ -12,7 +12,7 @@ use serde_json::value::RawValue;
 
 use super::pieces::Pieces;
 use crate::gaps::Since;
-use crate::io::refused;
+use crate::io::{Event, Io, refused};
 use crate::json::{Json, MAX_DEPTH, Object, encode};
 use crate::topic::check_label;
 use crate::transcript::{Answer, Mark, Part, Reason, Resumed, Status, Turn, Usage, Wait};
@@ -113,7 +113,10 @@ impl Ending {
 /// A record of a step, which the handler waits for.
 pub enum Step {
     /// The step may run once this is stored, so readers know of every step that can have had an effect.
-    Begin(Object),
+    Begin {
+        name: String,
+        record: Object,
+    },
     End {
         name: String,
         record: Object,
@@ -169,13 +172,30 @@ fn attempt_over<T>() -> Outcome<T> {
 }
 
 /// Takes effect before it returns, and so in its order among the chunks.
-pub fn take_note(draft: Option<Watched<Draft>>, note: Note) -> impl Future<Output = Outcome<()>> {
-    let taken = draft.map_or_else(attempt_over, |draft| draft.update(|draft| draft.take_note(note)));
+///
+/// A step whose record is not stored by its deadline ends its attempt, as an outage does. A mere error would pass for
+/// the tool's own. The worker still stores the record, so the next attempt gets further.
+pub fn take_note(
+    io: Io,
+    attempt: u64,
+    draft: Option<Watched<Draft>>,
+    note: Note,
+) -> impl Future<Output = Outcome<()>> {
+    let taken = draft.as_ref().map_or_else(attempt_over, |draft| draft.update(|draft| draft.take_note(note)));
     async move {
-        match taken? {
-            Some(stored) => stored.await.unwrap_or_else(|_| attempt_over()),
-            None => Ok(()),
+        let (Some(mut stored), Some(draft)) = (taken?, draft) else { return Ok(()) };
+        // In two halves, since a handler that blocks its event loop must not use up the record's time.
+        for _ in 0..2 {
+            if let Some(outcome) = io.within(io.timeout / 2, &mut stored).await {
+                return outcome.unwrap_or_else(|_| attempt_over());
+            }
         }
+        if draft.update(Draft::put_off) {
+            io.emit(Event::AttemptCancelled { attempt });
+        }
+        let why = "a step's record has not been stored in time, as beside a quota or a full disk; its turn goes on later";
+        tracing::warn!("{why}");
+        Err(Failure::Unknown(Error::new(Code::Deadline, why)))
     }
 }
 
@@ -261,7 +281,7 @@ impl Draft {
             Note::BeginStep(name) => {
                 check_label("a step's name", &name)?;
                 let record = Object::of_type("begin").with("id", &self.id).with("name", &name);
-                return Ok(Some(self.add_step(Step::Begin(record))));
+                return Ok(Some(self.add_step(Step::Begin { name, record })));
             }
             Note::EndStep { name, result, usage } => {
                 if self.results.get(&name).is_some_and(|first| *first != result) {
@@ -308,6 +328,13 @@ impl Draft {
             }
         }
         Ok(None)
+    }
+
+    /// Ends the attempt, and says whether its handler still runs. The results that wait are kept, but no further step begins.
+    fn put_off(&mut self) -> bool {
+        self.steps.retain(|(step, _)| matches!(step, Step::End { .. }));
+        self.ending.get_or_insert(Ending { until: Some(Due::After(0)), ..Ending::halted(Status::Postponed) });
+        !self.is_handler_done
     }
 
     fn add_step(&mut self, step: Step) -> oneshot::Receiver<Outcome<()>> {
