@@ -355,89 +355,55 @@ async def test_a_stop_reaches_a_handler_whose_step_waits_for_a_quota(
         await until(is_cancelled.is_set)
 
 
-@pytest.mark.parametrize("record", ["begin", "result"])
+@pytest.mark.parametrize(
+    ("full_in", "attempts", "runs_in"),
+    [("tool", 2, 1), ("first attempt", 2, 2), ("each attempt", 3, 2)],
+)
 async def test_a_step_that_a_quota_keeps_out_ends_by_its_deadline(
-    record: str, guarded: Cluster, clean_loop: None
+    full_in: str, attempts: int, runs_in: int, guarded: Cluster, clean_loop: None
 ) -> None:
+    """A quota that is full in each attempt stands for a text that overdraws a rate ahead of the step."""
     runs: list[int] = []
-    endings: list[type[BaseException]] = []
+    endings: asyncio.Queue[type[BaseException]] = asyncio.Queue()
 
     async def answer(turn: Turn) -> AsyncIterator[str]:
-        if record == "begin" and turn.attempt == 1:
+        is_full = {"first attempt": turn.attempt == 1, "each attempt": not turn.steps}
+        if is_full.get(full_in):
             await fill_quota()
         try:
-            yield str(len(await turn.step("tool", partial(tool, turn.attempt))))
+            yield await turn.step("tool", partial(tool, turn.attempt))
         except BaseException as error:
-            endings.append(type(error))
+            endings.put_nowait(type(error))
             raise
 
     async def tool(attempt: int) -> str:
         runs.append(attempt)
-        if record == "result":
+        if full_in == "tool":
             await fill_quota()
-        return "x" * 10_000
+        return "result"
 
     async def fill_quota() -> None:
+        await ops.admin.set_topic("turns", quota_stored_bytes=20_000)
         with pytest.raises(runnel.Refused, match="QUOTA_EXCEEDED"):
-            for _ in range(1000):
-                await agent.send("filler", "x" * 10_000, topic="turns.output")
+            while True:
+                await agent.send("c", "x", topic="turns")
 
     async with (
         client_of_turns(guarded, "ops --admin") as ops,
-        client_of_turns(guarded, "agent --send --consume --quota-stored-bytes 50KiB", 10) as agent,
+        client_of_turns(guarded, "agent --send --consume", 10) as agent,
         background() as spawn,
     ):
         await (turns := await Turns.open(ops)).send("c", "?")
         await agent.admin.describe()
+        await agent.send("c", "x" * 100_000, topic="turns")
         spawn((await Turns.open(agent)).serve(answer, deadline=PATIENCE))
-        # An error would pass for the tool's own.
-        await until(lambda: endings)
-        assert endings == [asyncio.CancelledError]
-        await ops.delete("filler", topic="turns.output", force=True)
+        for _ in range(attempts - 1):
+            # An error would pass for the tool's own.
+            assert await asyncio.wait_for(endings.get(), PATIENCE) is asyncio.CancelledError
+            await ops.admin.set_topic("turns", quota_stored_bytes=0)
         await completed(turns, "c")
         [turn] = await turns.read("c")
-        assert (turn["text"], runs) == ("10000", [1 if record == "result" else 2])
-
-
-async def test_a_turn_whose_text_overdraws_a_quota_in_each_attempt_gets_past_its_step(
-    guarded: Cluster, clean_loop: None
-) -> None:
-    runs: list[int] = []
-
-    async def answer(turn: Turn) -> AsyncIterator[str]:
-        # In the place of a long text, whose refusal the handler would not see.
-        if "tool" not in turn.steps:
-            with pytest.raises(runnel.Refused, match="QUOTA_EXCEEDED"):
-                for _ in range(1000):
-                    await agent.send("filler", "x" * 10_000, topic="turns.output")
-        await turn.step("tool", partial(runs.append, turn.attempt))
-        yield "done"
-
-    async def makes_room() -> bool:
-        """Does so only between attempts."""
-        if ended:
-            await ops.delete("filler", topic="turns.output", force=True)
-            ended.clear()
-        return await statuses(turns) == ["completed"]
-
-    async def noting_ends(turn: Turn) -> AsyncIterator[str]:
-        try:
-            async for chunk in answer(turn):
-                yield chunk
-        finally:
-            ended.append(turn.attempt)
-
-    ended: list[int] = []
-    async with (
-        client_of_turns(guarded, "ops --admin") as ops,
-        client_of_turns(guarded, "agent --send --consume --quota-stored-bytes 50KiB", 10) as agent,
-        background() as spawn,
-    ):
-        await (turns := await Turns.open(ops)).send("c", "?")
-        await agent.admin.describe()
-        spawn((await Turns.open(agent)).serve(noting_ends, deadline=PATIENCE))
-        await until(makes_room)
-        assert runs == [2]
+        assert (turn["text"], turn["attempt"], runs) == ("result", attempts, [runs_in])
 
 
 async def test_a_step_that_is_too_large_for_a_quota_raises(guarded: Cluster, clean_loop: None) -> None:
