@@ -102,7 +102,14 @@ export interface PendingReply {
 }
 
 export type TurnEvent<Content = unknown> =
-  | { type: "snapshot"; turns: TurnState<Content>[]; more?: true; resumes?: true; first?: number; time?: number }
+  | {
+      type: "snapshot";
+      turns: TurnState<Content>[];
+      more?: true;
+      resumes?: true;
+      first?: number;
+      time?: number;
+    }
   | { type: "turn"; turn: TurnState<Content> }
   | { type: "text"; id: string; text: string; index?: number; part?: Part }
   | { type: "part"; id: string; index: number; part: Part }

@@ -97,7 +97,12 @@ export function fetchHandler<Content>(
       Object.fromEntries([...request.headers].filter(([name]) => TRACE_HEADERS.includes(name)));
     const parent = body.parent as string | null | undefined;
     const settings = { id, parent, whenBusy, headers };
-    const { unmet, ...sent } = await turns[SEND](conversation, body.content as Content, settings, body.proviso);
+    const { unmet, ...sent } = await turns[SEND](
+      conversation,
+      body.content as Content,
+      settings,
+      body.proviso,
+    );
     return unmet ? Response.json(unmet, { status: 412 }) : Response.json(sent, { status: 202 });
   }
 

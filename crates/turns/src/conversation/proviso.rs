@@ -45,7 +45,9 @@ impl Proviso {
     /// Judges it by what has just been loaded. Without the right to read, it leaves the life to the broker.
     pub(super) fn check(self, conversation: &Conversation, may_read: bool) -> Outcome<()> {
         let is_met = match self {
-            Proviso::Seen(cursor) => !may_read || cursor.position.life == conversation.transcript.position.life,
+            Proviso::Seen(cursor) => {
+                !may_read || cursor.position.life == conversation.transcript.position.life
+            }
             Proviso::NotAfter(time) => conversation.topic.io.time() <= time,
         };
         if is_met { Ok(()) } else { Err(self.refusal()) }

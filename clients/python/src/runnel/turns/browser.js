@@ -20,6 +20,8 @@ const HIDDEN_POLL_MS = 10_000;
 const MARK_LIFE_MS = 30 * 86_400_000;
 const MARK_PREFIX = "runnel-last-click ";
 const UNFINISHED = ["queued", "running", "postponed", "waiting", "parked"];
+/** The status of a request whose `proviso` is not met. */
+const UNMET = 412;
 /** Ends the sending of a reply with success. */
 const COUNTED = Symbol("counted");
 /** The `error` of a reply that this page has only heard of. */
@@ -338,6 +340,8 @@ export class Conversation {
     #tabs;
     /** Whether `close` has been called. After a mere final error, clicks are still stored and heard. */
     #isRetired = false;
+    /** How far the servers' clock is at least ahead of `performance.now()`, once one of them has said its time. */
+    #clockLead;
     /**
      * @param url The conversation's address, such as `/chat/42`.
      * @param onChange Is called with all the turns when they have loaded, and after each change.
@@ -628,6 +632,7 @@ export class Conversation {
                     for (const event of events) {
                         if (event.type !== "snapshot")
                             continue;
+                        this.#noteTime(event.time);
                         if (!event.resumes)
                             this.hasEarlier = !!event.more;
                         if (!event.resumes || event.first)
@@ -711,9 +716,14 @@ export class Conversation {
     async #post(route, id, body, isReceipt) {
         const request = `${route} ${id}`;
         const deadline = performance.now() + REPEAT_FOR_MS + uploadMsOf(body);
+        // An attempt that waits in a frozen server must not act after a deletion. So each names the conversation that this
+        // page has seen, or else the time at which this page stops waiting for it.
+        let [seen, isSeenDeleted, isUnclear] = [undefined, false, false];
         for (let failures = 0;; await pause(failures++)) {
+            seen = isSeenDeleted ? undefined : (seen ?? this.turns[this.turns.length - 1]?.cursor);
+            const proviso = seen ? { seen } : { not_after: this.#serversTime() + SILENCE_MS + uploadMsOf(body) };
             try {
-                await this.#attempt(route, body, isReceipt);
+                await this.#attempt(route, `${body.slice(0, -1)},"proviso":${JSON.stringify(proviso)}}`, isReceipt);
                 this.#inDoubt.delete(request);
                 return;
             }
@@ -721,12 +731,25 @@ export class Conversation {
                 const isRefusal = error instanceof HttpError && error.status < 500;
                 if (!isRefusal)
                     this.#inDoubt.add(request);
+                isUnclear ||= !isRefusal;
+                // If an earlier attempt may have been deleted with the conversation, a repeat would bring it back.
+                const needsOtherProviso = isRefusal && error.status === UNMET && !(seen && isUnclear);
+                if (needsOtherProviso && seen)
+                    isSeenDeleted = true;
                 // A refusal speaks only for its own attempt. An earlier one may still be waiting in a frozen server.
-                if ((isRefusal && error.isFinal) || performance.now() + retryAfterOf(error) > deadline)
+                const isFinal = isRefusal && error.isFinal && !needsOtherProviso;
+                if (isFinal || performance.now() + retryAfterOf(error) > deadline)
                     throw this.#inDoubt.has(request) ? new UnknownOutcome(id, error) : error;
                 await sleep(retryAfterOf(error));
             }
         }
+    }
+    #noteTime(time) {
+        if (typeof time === "number")
+            this.#clockLead = time - performance.now();
+    }
+    #serversTime() {
+        return this.#clockLead === undefined ? Date.now() : Math.floor(performance.now() + this.#clockLead);
     }
     /** A message that is held up must not let the wait time out, but an earlier stop of its turn comes first. */
     #postReply({ id, name, value }, signal, onLeaving) {
@@ -764,6 +787,8 @@ export class Conversation {
         if (response.ok)
             return response;
         const body = await response.text();
+        if (response.status === UNMET)
+            this.#noteTime(fieldOf(body, "time"));
         const detail = fieldOf(body, "detail");
         const message = typeof detail === "string" ? detail : body || `the server answered ${response.status}`;
         throw new HttpError(response.status, message, retryAfterIn(response));
