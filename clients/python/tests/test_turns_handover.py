@@ -148,7 +148,6 @@ async def test_a_short_suspension_loses_no_usage(
     assert (await turns.read("c"))[0]["usage"] == {"input": 100}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a watch opens only at its first wait")
 @pytest.mark.parametrize("change", ["send", "delete"])
 async def test_a_watch_begins_where_it_is_called(change: str, turns: Turns) -> None:
     await turns.send("c", "old")
@@ -161,6 +160,27 @@ async def test_a_watch_begins_where_it_is_called(change: str, turns: Turns) -> N
                 break
             if change == "delete" and event == {"type": "snapshot", "turns": []}:
                 break
+
+
+@pytest.mark.parametrize("change", ["import", "trim", "plain delete"])
+async def test_no_later_call_overtakes_a_watch_of_a_long_conversation(
+    change: str, cluster: Cluster, topic: str, turns: Turns
+) -> None:
+    await turns.import_([{"conversation": "c", "id": str(it), "content": "x" * 20_000} for it in range(150)])
+    async with cluster.client("watcher") as client:
+        own = await Turns.open(client, topic)
+        async with contextlib.aclosing(own.watch("c")) as events:
+            if change == "import":
+                await own.import_([{"conversation": "c", "id": "new", "content": "?"}])
+            else:
+                await (own.trim("c", 0) if change == "trim" else client.delete("c", topic=topic, force=True))
+            first = await anext(events)
+            assert first["type"] == "snapshot" and len(first["turns"]) == 150
+            async for event in events:
+                if change == "import" and event["type"] == "turn" and event["turn"]["id"] == "new":
+                    break
+                if change != "import" and event == {"type": "snapshot", "turns": []}:
+                    break
 
 
 async def test_a_watch_that_is_closed_or_dropped_unread_ends(client: runnel.Client, turns: Turns) -> None:

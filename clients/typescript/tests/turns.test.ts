@@ -764,12 +764,10 @@ test("a full conversation refuses new messages, even if they race", async (t) =>
 test("watchers share one copy of a conversation, whenever they began", async (t) => {
   const turns = await Turns.open(client, { topic: (await setUp(t)).topic });
   const watch = () => turns.watch("shared", { signal: t.signal });
-  const [early, late] = [
-    [watch(), watch()],
-    [watch(), watch()],
-  ];
+  const early = [watch(), watch()];
   await Promise.all(early.map((events) => events.next()));
   await turns.send("shared", [{}]);
+  const late = [watch(), watch()];
   const contentOf = async (events: ReturnType<typeof watch>) => {
     for await (const event of { [Symbol.asyncIterator]: () => ({ next: () => events.next() }) }) {
       if (event.type === "snapshot") return event.turns[0]!.content;
@@ -1427,4 +1425,104 @@ test("a reply does not wait for a message that is held up", async (t) => {
     page.stop("next"),
     page.reply(waiting, "yes").then(() => (isLimited = false)),
   ]);
+});
+
+test("a watch begins where it is called", async (t) => {
+  const { turns } = await setUp(t);
+  await turns.send("d", "old");
+  const events = turns.watch("d", { signal: t.signal });
+  await turns.send("d", "new");
+  const seen = [];
+  for await (const event of events) {
+    if (event.type === "snapshot") seen.push(event.turns.map(({ content }) => content));
+    if (event.type === "turn" && seen.push(event.turn.content)) break;
+  }
+  deepEqual(seen, [["old"], "new"]);
+});
+
+test("a watch keeps its error for its reader, and gives nothing once it has been ended", async (t) => {
+  const { turns } = await setUp(t);
+  const end = new AbortController();
+  const [wrong, unnamed] = [turns.watch("d", { signal: 7 as never }), turns.watch("")];
+  const [aborted, closed] = [turns.watch("d", { signal: end.signal }), turns.watch("d")];
+  await turns.send("d", "?");
+  await rejects(wrong.next());
+  await rejects(unnamed.next(), { code: "BAD_NAME" });
+  end.abort();
+  await closed.return();
+  for (const events of [aborted, closed]) deepEqual(await events.next(), { done: true, value: undefined });
+});
+
+/** A page whose first POST waits in a frozen server, until `wake` is called. */
+async function pageBesideFrozenServer(t: TestContext, turns: Turns<string>, fail: () => Promise<unknown>) {
+  const handle = fetchHandler(turns, OPEN);
+  let late: Request | undefined;
+  const page = new Conversation<string>("/c", () => {}, {
+    async fetch(url, init) {
+      const request = new Request(`http://app${url}`, init);
+      if (init.method !== "POST" || late) return handle(request);
+      late = new Request(request, { signal: null });
+      await fail();
+      throw new TypeError("the server has not answered");
+    },
+  });
+  t.after(() => page.close());
+  await until(() => page.connection === "connected");
+  const wake = async () => (await handle(late!.clone())).status;
+  return { page, wake };
+}
+
+test("a page's late message or stop does not act after a deletion", async (t) => {
+  const { turns } = await setUp(t);
+  for (const act of ["send", "stop"]) {
+    await turns.send("c", "first");
+    const { page, wake } = await pageBesideFrozenServer(t, turns, async () => {});
+    await (act === "send" ? page.send("secret") : page.stop());
+    await turns.delete("c");
+    await turns.send("c", "new");
+    equal(await wake(), 412);
+    const left = (await turns.read("c")).map(({ content, stopping }) => [content, stopping]);
+    deepEqual(left, [["new", false]]);
+    await turns.delete("c");
+  }
+});
+
+test("a page's late first message revives no conversation, though the page's clock is fast", async (t) => {
+  const { turns } = await setUp(t);
+  const now = Date.now;
+  t.mock.method(Date, "now", () => now() + 3_600_000);
+  // As long as a page waits for an answer.
+  const { page, wake } = await pageBesideFrozenServer(t, turns, () => sleep(6_000));
+  await page.send("secret");
+  await turns.delete("c");
+  deepEqual([await wake(), await turns.read("c")], [412, []]);
+});
+
+test("a page repeats no message that may have been deleted, but sends it when told to", async (t) => {
+  const { turns } = await setUp(t);
+  await turns.send("c", "first");
+  const { page, wake } = await pageBesideFrozenServer(t, turns, async () => {
+    equal(await wake(), 202);
+    await turns.delete("c");
+  });
+  await rejects(page.send("secret", "a"), { name: "UnknownOutcome" });
+  deepEqual(await turns.read("c"), []);
+  await page.send("secret", "a");
+  equal((await turns.read("c")).length, 1);
+});
+
+test("a page that has missed a deletion, or whose clock is slow, still sends", async (t) => {
+  const { turns } = await setUp(t);
+  const [handle, now] = [fetchHandler(turns, OPEN), Date.now];
+  const fetch = (url: string, init: RequestInit) => handle(new Request(`http://app${url}`, init));
+  await turns.send("c", "first");
+  const [stale, unconnected] = ["/c", "/d"].map((url) => new Conversation(url, () => {}, { fetch }));
+  unconnected!.close();
+  t.after(() => stale!.close());
+  await until(() => stale!.turns.length);
+  stale!.close();
+  await turns.delete("c");
+  t.mock.method(Date, "now", () => now() - 3_600_000);
+  await Promise.all([stale!.send("again"), unconnected!.send("again")]);
+  for (const name of ["c", "d"]) equal((await turns.read(name))[0]?.content, "again");
 });

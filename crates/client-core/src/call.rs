@@ -37,10 +37,21 @@ pub(crate) struct Call {
     pub is_for_tail: bool,
     /// Whether it is a query that must be answered from the state at its place among the client's calls.
     pub is_placed: bool,
+    /// Its part in a snapshot of its channel, if it has one.
+    pub snapshot: Option<SnapshotPart>,
     /// Whether it waits, without a number, for an earlier query of its channel.
     pub is_in_line: bool,
     /// For a follow: when its wait is over, however often it is sent.
     pub waits_until: Option<Instant>,
+}
+
+/// A snapshot is a read of several calls. Its first one fixes the channel's end, and the others read only up to there.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum SnapshotPart {
+    /// Has its place among the application's calls. Later deletions and trims wait until the snapshot is closed.
+    First,
+    /// Waits in no line, since the line may be waiting for it.
+    Later,
 }
 
 impl Call {
@@ -57,6 +68,7 @@ impl Call {
             writer: None,
             is_for_tail: false,
             is_placed: false,
+            snapshot: None,
             is_in_line: false,
             waits_until: None,
         })
@@ -90,6 +102,14 @@ impl Call {
     /// Whether it is a read of any kind, for which the shard keeps no outcome.
     pub fn is_query(&self) -> bool {
         matches!(self.wire.kind, Some(Kind::Read(_) | Kind::Follow(_) | Kind::Inspect(_) | Kind::List(_)))
+    }
+
+    /// Whether it takes messages away from the channel's readers.
+    pub fn removes(&self) -> bool {
+        match &self.wire.kind {
+            Some(Kind::Append(append)) => append.effects.is_some_and(|it| it.trim_through.is_some()),
+            kind => matches!(kind, Some(Kind::Delete(_))),
+        }
     }
 
     pub fn tail(&self) -> Option<TailId> {

@@ -51,6 +51,7 @@ mod time;
 mod tokens;
 
 pub use agenda::{CallId, ConnectionId, Ending, HoldId, MemberId, Output, TailId, WriterId};
+pub use call::SnapshotPart;
 pub use channel::{Channel, keep_invalid};
 pub use config::{Access, Config, Secret};
 pub use hold::Preview;

@@ -10,7 +10,8 @@ use futures_util::future::{AbortHandle, BoxFuture, abortable};
 use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt};
 use runnel_client_core::{
-    CallId, Ending, HoldEvent, HoldId, Instant, Machine, MemberId, Output, Reply, TailEvent, TailId,
+    CallId, Ending, HoldEvent, HoldId, Instant, Machine, MemberId, Operation, Output, Reply, SnapshotPart,
+    TailEvent, TailId,
 };
 use runnel_proto::wire;
 
@@ -124,6 +125,12 @@ impl Engine {
         while lock(&self.tasks).poll_next_unpin(&mut Context::from_waker(&waker)) == Poll::Ready(Some(()))
             || std::mem::take(&mut *lock(&self.woken.0))
         {}
+        self.pass_requests(machine, now)
+    }
+
+    /// Gives the machine what has been asked of it, and says whether there was anything. After a [`call`](Self::call),
+    /// this gives a watch its place ahead of the host's next command.
+    pub fn pass_requests(&mut self, machine: &mut Machine, now: Instant) -> bool {
         let requests = std::mem::take(&mut self.io.queues().requests);
         let has_requests = !requests.is_empty();
         requests.into_iter().for_each(|request| self.carry_out(machine, now, request));
@@ -150,6 +157,17 @@ impl Engine {
             Request::Call(operation, deadline, answerer) => {
                 self.calls.insert(machine.aside(id, |it| it.call(now, deadline, operation)), answerer);
             }
+            Request::OpenSnapshot(id, channel, answerer) => {
+                let (query, part) = (Operation::Inspect(channel), SnapshotPart::First);
+                let call = machine.aside(id, |it| it.call_for_snapshot(now, deadline, query, part));
+                self.calls.insert(call, answerer);
+            }
+            Request::CallForSnapshot(query, deadline, answerer) => {
+                let call =
+                    machine.aside(id, |it| it.call_for_snapshot(now, deadline, query, SnapshotPart::Later));
+                self.calls.insert(call, answerer);
+            }
+            Request::CloseSnapshot(id) => machine.close_snapshot(now, CallId(id)),
             Request::CallHold(hold, operation, answerer) => {
                 self.calls
                     .insert(machine.aside(id, |it| it.call_hold(now, deadline, hold, operation)), answerer);

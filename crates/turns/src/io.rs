@@ -49,6 +49,9 @@ pub type Answerer = oneshot::Sender<Outcome<Reply>>;
 pub enum Request {
     /// The instant is the call's deadline.
     Call(Operation, Instant, Answerer),
+    OpenSnapshot(u64, Channel, Answerer),
+    CallForSnapshot(Operation, Instant, Answerer),
+    CloseSnapshot(u64),
     CallHold(HoldId, HoldOperation, Answerer),
     Fail {
         hold: HoldId,
@@ -86,6 +89,8 @@ pub struct Io {
     pub timeout: Duration,
     /// The deadline that all calls through this handle share. Without one, each has the timeout to itself.
     pub shared_deadline: Option<Instant>,
+    /// Whether its queries are the later parts of a [`Snapshot`].
+    pub is_for_snapshot: bool,
 }
 
 pub fn refused(code: Code, why: impl Into<String>) -> Failure {
@@ -153,6 +158,19 @@ impl Drop for Tail {
     }
 }
 
+/// Until this is dropped, the client's later deletions and trims of the channel wait.
+pub struct Snapshot {
+    io: Io,
+    id: u64,
+    pub info: BoxFuture<'static, Outcome<Box<ChannelInfo>>>,
+}
+
+impl Drop for Snapshot {
+    fn drop(&mut self) {
+        self.io.request(Request::CloseSnapshot(self.id));
+    }
+}
+
 impl Io {
     /// The ids of the engine's calls and members lie above this, and the host's below.
     pub const FIRST_NUMBER: u64 = 1 << 52;
@@ -169,7 +187,13 @@ impl Io {
             timers,
             last_number: Io::FIRST_NUMBER,
         };
-        Io { queues: Arc::new(Mutex::new(queues)), began: now, timeout, shared_deadline: None }
+        Io {
+            queues: Arc::new(Mutex::new(queues)),
+            began: now,
+            timeout,
+            shared_deadline: None,
+            is_for_snapshot: false,
+        }
     }
 
     /// A handle whose calls all end by this deadline.
@@ -245,16 +269,26 @@ impl Io {
     }
 
     pub fn call(&self, operation: Operation) -> Pending {
-        self.ask(|answerer| Request::Call(operation, self.deadline(), answerer))
+        self.call_until(operation, self.deadline())
+    }
+
+    fn call_until(&self, operation: Operation, deadline: Instant) -> Pending {
+        self.ask(|answerer| match self.is_for_snapshot {
+            true => Request::CallForSnapshot(operation, deadline, answerer),
+            false => Request::Call(operation, deadline, answerer),
+        })
+    }
+
+    /// Inspects a channel ahead of all the client's later changes of it.
+    pub fn open_snapshot(&self, channel: Channel) -> Snapshot {
+        let id = self.new_number();
+        let first = self.ask(|answerer| Request::OpenSnapshot(id, channel, answerer));
+        Snapshot { io: self.clone(), id, info: expecting!(Channel, first).boxed() }
     }
 
     pub fn follow(&self, channel: Channel, follow: Follow) -> BoxFuture<'static, Outcome<Box<Followed>>> {
         let deadline = self.deadline() + Duration::from_millis(follow.wait.into());
-        expecting!(
-            Followed,
-            self.ask(|answerer| Request::Call(Operation::Follow(channel, follow), deadline, answerer))
-        )
-        .boxed()
+        expecting!(Followed, self.call_until(Operation::Follow(channel, follow), deadline)).boxed()
     }
 
     /// Goes on from `first` until the channel is closed.

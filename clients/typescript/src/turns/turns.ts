@@ -226,12 +226,20 @@ export class Turns<Content = unknown> {
   /**
    * Gives a `snapshot` event, and then `turn`, `text`, `part` and `heartbeat` events until the signal is aborted. With
    * `last`, a snapshot has only so many of the latest turns, and every unfinished one. It needs only `read`, and works
-   * before the first message. If the conversation is deleted or trimmed, a new snapshot follows.
+   * before the first message. It begins at this call, so the client's later calls come as events. If the conversation
+   * is deleted or trimmed, a new snapshot follows.
    * Do not change a finished turn or any `content`, which the conversation's other watchers share.
    */
-  async *watch(
+  watch(
     conversation: string,
     options: WaitOptions & { last?: number | undefined } = {},
+  ): AsyncGenerator<TurnEvent<Content>, void> {
+    return begun(this.#events(conversation, options), () => options?.signal?.aborted === true);
+  }
+
+  async *#events(
+    conversation: string,
+    options: WaitOptions & { last?: number | undefined },
   ): AsyncGenerator<TurnEvent<Content>, void> {
     limits.checkOptions(options, ["signal", "last"]);
     const { signal, last } = options;
@@ -397,6 +405,27 @@ export class Turns<Content = unknown> {
       await waitAtMost(Promise.all(running.values()), CLEANUP_MS);
     }
   }
+}
+
+/** Runs a generator up to its first item now, and keeps that or its error for the first `next`. */
+function begun<T>(items: AsyncGenerator<T, void>, isAborted: () => boolean): AsyncGenerator<T, void> {
+  const [next, end] = [items.next.bind(items), items.return.bind(items)];
+  let first: Promise<IteratorResult<T, void>> | undefined = handled(next());
+  items.next = () => {
+    if (first && isAborted()) return items.return();
+    const item = first ?? next();
+    first = undefined;
+    return item;
+  };
+  items.return = async (value) => {
+    const ended = end(value);
+    if (!first) return ended;
+    // It does not wait for an item that nobody has asked for.
+    first = undefined;
+    ended.catch(ignore);
+    return { done: true, value: undefined };
+  };
+  return items;
 }
 
 function millis(what: string, span: number): number {

@@ -269,7 +269,7 @@ impl Client {
             }
             Command::Turns { call, made_at, time, request } => {
                 let made_at = self.clock.moment(made_at);
-                self.turns().call(call, made_at, time, request);
+                self.call_turns(call, made_at, time, request);
             }
             Command::Chunk { attempt, json } => self.turns().add_chunk(attempt, json),
             Command::Pull { call } => self.turns().pull(call),

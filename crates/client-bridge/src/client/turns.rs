@@ -1,6 +1,7 @@
 //! Runs a client's turns between its host and its machine.
 
 use prost::Message as _;
+use runnel_client_core::Instant;
 use runnel_turns::{Engine, Event as TurnsEvent};
 
 use super::Client;
@@ -10,6 +11,12 @@ use crate::translate::write_failure;
 impl Client {
     pub(super) fn turns(&mut self) -> &mut Engine {
         self.turns.get_or_insert_with(|| Engine::new(self.now, self.timeout))
+    }
+
+    pub(super) fn call_turns(&mut self, call: u64, made_at: Instant, time: u64, request: &[u8]) {
+        let turns = self.turns.get_or_insert_with(|| Engine::new(self.now, self.timeout));
+        turns.call(call, made_at, time, request);
+        self.is_hurried |= turns.pass_requests(&mut self.machine, self.now);
     }
 
     /// Lets the turns go on as far as they can without another command.

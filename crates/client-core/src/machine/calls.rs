@@ -13,7 +13,7 @@ use runnel_proto::{Code, Error, ShardId};
 use super::writers::{Departure, Writing};
 use super::{Machine, Phase};
 use crate::agenda::{CallId, CallNumber, Ending, MemberId, Output, Timer};
-use crate::call::{self, Call, Caller};
+use crate::call::{self, Call, Caller, SnapshotPart};
 use crate::connection::{Haste, LINGER, SWEEP};
 use crate::operation::Operation;
 use crate::outcome::{Failure, Reply};
@@ -69,7 +69,9 @@ impl Machine {
             (call.is_leased, call.is_pipelined, call.waits_until) = (is_leased, is_pipelined, waits_until);
             call.writer = writing.map(|writing| writing.writer);
             call.chained_to = chained_to.filter(|_| !is_pipelined);
-            call.is_placed = call.asks_for_present() && !self.config.independent_sends;
+            call.snapshot = self.order.next_part.filter(|_| call.is_query());
+            call.is_placed = call.asks_for_present()
+                && (!self.config.independent_sends || call.snapshot == Some(SnapshotPart::First));
             call
         });
         // A send that is wrong in itself gets its own error, even if its channel is blocked.

@@ -12,18 +12,22 @@ use runnel_proto::{Code, Error};
 
 use super::Machine;
 use crate::agenda::{CallId, HoldId, Timer};
-use crate::call::Call;
+use crate::call::{Call, SnapshotPart};
 use crate::connection::Haste;
-use crate::operation::HoldOperation;
+use crate::operation::{HoldOperation, Operation};
 use crate::pipelines::{ChannelKey, ChannelMap, KeyOf};
 use crate::time::Instant;
 
 #[derive(Debug, Default)]
 pub(super) struct Order {
-    /// Only the channels that have an unanswered query. Nothing iterates over it.
+    /// Only the channels that have an unanswered query or an open snapshot. Nothing iterates over it.
     lines: ChannelMap<Line>,
     /// The queries that the lines count.
     placed: BTreeMap<CallId, ChannelKey>,
+    /// The snapshots that the lines count, by their first calls.
+    snapshots: BTreeMap<CallId, ChannelKey>,
+    /// That of the call which is being made.
+    pub next_part: Option<SnapshotPart>,
     /// The channels whose last query has ended, and whose calls have yet to be let go.
     ready: Vec<ChannelKey>,
 }
@@ -32,7 +36,15 @@ pub(super) struct Order {
 struct Line {
     /// The unanswered queries that are ahead of all that waits.
     queries: usize,
+    /// The open snapshots that are ahead of all that waits.
+    snapshots: usize,
     waiting: VecDeque<Waiting>,
+}
+
+impl Line {
+    fn is_idle(&self) -> bool {
+        self.queries == 0 && self.snapshots == 0 && self.waiting.is_empty()
+    }
 }
 
 #[derive(Debug)]
@@ -55,25 +67,36 @@ impl Order {
             && self.lines.get(&KeyOf::call(call)).is_some_and(|line| match call.wire.kind {
                 // It only keeps a hold alive, which a slow read must not prevent.
                 Some(Kind::Extend(_)) => false,
-                _ => !line.waiting.is_empty() || !call.only_looks(),
+                _ if call.snapshot == Some(SnapshotPart::Later) => false,
+                _ if !line.waiting.is_empty() => true,
+                _ => line.queries > 0 && !call.only_looks() || line.snapshots > 0 && call.removes(),
             })
     }
 
     /// Call when a query [has its place](Call::is_placed) no longer. It does nothing for any other call.
     pub fn end_query(&mut self, query: CallId) {
         let Some(key) = self.placed.remove(&query) else { return };
-        let line = self.lines.get_mut(&key).expect("a query's line lasts until it ends");
-        line.queries -= 1;
-        if line.queries == 0 && line.waiting.is_empty() {
+        self.shorten(key, |line| line.queries -= 1);
+    }
+
+    fn shorten(&mut self, key: ChannelKey, change: impl FnOnce(&mut Line)) {
+        let line = self.lines.get_mut(&key).expect("a line lasts until its queries and snapshots have ended");
+        change(line);
+        if line.is_idle() {
             self.lines.remove(&key);
-        } else if line.queries == 0 {
+        } else if line.queries == 0 && !line.waiting.is_empty() {
             self.ready.push(key);
         }
     }
 
     fn begin_query(&mut self, query: &Call) {
         let (id, key) = (query.caller.expect("only the application makes queries").id, ChannelKey::of(query));
-        self.lines.entry(key.clone()).or_default().queries += 1;
+        let line = self.lines.entry(key.clone()).or_default();
+        line.queries += 1;
+        if query.snapshot == Some(SnapshotPart::First) {
+            line.snapshots += 1;
+            self.snapshots.insert(id, key.clone());
+        }
         self.placed.insert(id, key);
     }
 }
@@ -86,6 +109,28 @@ impl Machine {
         }
         self.order.end_query(id);
         self.advance_lines(now);
+    }
+
+    /// Makes a query that is part of a snapshot. Each first part needs a [`close_snapshot`](Self::close_snapshot).
+    pub fn call_for_snapshot(
+        &mut self,
+        now: Instant,
+        deadline: Instant,
+        query: Operation,
+        part: SnapshotPart,
+    ) -> CallId {
+        self.order.next_part = Some(part);
+        let id = self.call(now, deadline, query);
+        self.order.next_part = None;
+        id
+    }
+
+    /// Lets go of what waits for the snapshot that has begun with this call.
+    pub fn close_snapshot(&mut self, now: Instant, first: CallId) {
+        if let Some(key) = self.order.snapshots.remove(&first) {
+            self.order.shorten(key, |line| line.snapshots -= 1);
+        }
+        self.handle_abandoned(now, first);
     }
 
     /// Routes a new call, as soon as it can change the answer to no earlier query.
@@ -158,7 +203,11 @@ impl Machine {
     }
 
     fn advance_line(&mut self, now: Instant, key: &ChannelKey) {
-        let Some(mut waiting) = self.order.lines.remove(key).map(|line| line.waiting) else { return };
+        let Some(line) = self.order.lines.get_mut(key) else { return };
+        let mut waiting = std::mem::take(&mut line.waiting);
+        if line.is_idle() {
+            self.order.lines.remove(key);
+        }
         while let Some(next) = waiting.pop_front() {
             let call = match &next {
                 Waiting::Call(id) => self.unrouted.get(id),
@@ -167,7 +216,7 @@ impl Machine {
             let Some(call) = call else { continue };
             if self.order.must_wait(call) {
                 waiting.push_front(next);
-                self.order.lines.get_mut(key).expect("a query has just been let go").waiting = waiting;
+                self.order.lines.get_mut(key).expect("the call must wait").waiting = waiting;
                 return;
             }
             let shard =

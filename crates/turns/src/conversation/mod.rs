@@ -18,6 +18,7 @@ use std::sync::{Arc, Mutex, Weak};
 use std::time::Duration;
 
 use futures_util::future::BoxFuture;
+use futures_util::{FutureExt, TryFutureExt};
 pub use load::Want;
 pub use recall::PATIENCE as RECALL_PATIENCE;
 use runnel_client_core::{Channel, Outcome};
@@ -57,6 +58,8 @@ pub struct Conversation {
     shared: Option<Arc<Shared>>,
     /// Whether it has only the uncommitted records, because the bucket held the others up.
     lacks_cold_records: bool,
+    /// While a snapshot is loaded: the last record that it may have.
+    limit: Option<Position>,
 }
 
 #[derive(Clone, Copy)]
@@ -86,6 +89,7 @@ impl Conversation {
             gaps: Gaps::default(),
             shared,
             lacks_cold_records: false,
+            limit: None,
         }
     }
 
@@ -119,7 +123,14 @@ impl Conversation {
     }
 
     fn follow(&self, after: Position, max_bytes: u32) -> BoxFuture<'static, Outcome<Box<Followed>>> {
-        self.topic.io.follow(self.channel(), Follow { max_bytes, ..self.follow_after(after, 0) })
+        let page = self.topic.io.follow(self.channel(), Follow { max_bytes, ..self.follow_after(after, 0) });
+        let Some(limit) = self.limit else { return page };
+        let cut = move |mut page: Box<Followed>| {
+            page.messages.retain(|message| message.position <= Some(limit));
+            page.end = page.end.min(Some(limit));
+            page
+        };
+        page.map_ok(cut).boxed()
     }
 
     /// The records that the transcript lacks, as they come. The conversation need not have begun.

@@ -44,13 +44,14 @@ impl Conversation {
             Want::Last(count) | Want::Ancestors(count) => count,
             Want::From(_) | Want::Before(..) => return self.load_as_of(info, want).await,
         };
-        let last = info.last.unwrap_or_default();
+        let (last, limit) = (info.last.unwrap_or_default(), self.limit);
         let is_of_use = |Entry { transcript, generation, .. }: &Entry| {
             (transcript.position.life, *generation) == (last.life, info.generation)
                 && info.first.is_some_and(|first| first.seq <= transcript.first())
                 && info.last_cold.is_none_or(|cold| cold <= transcript.position)
                 && last.seq.saturating_sub(transcript.position.seq)
                     <= turns.saturating_mul(RECORDS_PER_TURN).saturating_add(TAIL)
+                && limit.is_none_or(|limit| transcript.position <= limit)
                 && want.is_in(transcript)
         };
         if self.recall(|entry| is_of_use(entry).then(|| entry.transcript.clone())) {
@@ -64,7 +65,12 @@ impl Conversation {
             self.transcript = Transcript::default();
         }
         self.load_as_of(info, want).await?;
-        self.with_memory(|memory, key| memory.remember(key.clone(), &self.transcript, self.generation));
+        self.with_memory(|memory, key| {
+            // The client's later calls may have taken the entry beyond a snapshot.
+            if limit.is_none() || memory.get(key).is_none_or(|it| it.transcript.position <= last) {
+                memory.remember(key.clone(), &self.transcript, self.generation);
+            }
+        });
         Ok(())
     }
 

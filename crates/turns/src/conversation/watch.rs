@@ -1,12 +1,13 @@
 //! Reading a page of turns, and watching a conversation's events.
 
 use std::future::poll_fn;
+use std::pin::pin;
 use std::sync::Arc;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
 use futures_util::FutureExt;
-use futures_util::future::BoxFuture;
+use futures_util::future::{BoxFuture, OptionFuture};
 use runnel_client_core::{Instant, Outcome};
 use runnel_proto::Code;
 use runnel_proto::wire::Followed;
@@ -15,7 +16,7 @@ use serde::Deserialize;
 use super::view::Cursor;
 use super::{Conversation, GONE, Shared, Want};
 use crate::feed::deletion;
-use crate::io::{Event, Tail, refused, unless};
+use crate::io::{Event, Snapshot, Tail, refused, unless};
 use crate::json::{Fields, Object};
 use crate::request::Control;
 use crate::topic::{Topic, check_conversation};
@@ -92,6 +93,31 @@ impl Conversation {
         }
     }
 
+    /// Loads the conversation as it was when the snapshot was opened, and says no if some of that has been removed since.
+    /// The client's removals wait for the records, but not for the bucket, nor for more than half of their time.
+    async fn load_snapshot(&mut self, mut snapshot: Snapshot, want: Want) -> Outcome<bool> {
+        let (io, info) = (self.topic.io.clone(), (&mut snapshot.info).await?);
+        let snapshot = info.last_cold.is_none().then_some(snapshot);
+        (self.generation, self.limit) = (info.generation, Some(info.last.unwrap_or_default()));
+        self.topic.io.is_for_snapshot = true;
+        let loaded = async {
+            {
+                let mut load = pin!(self.recall_or_load(&info, want));
+                let early = io.within(io.timeout / 2, &mut load).await;
+                drop(snapshot);
+                match early {
+                    Some(outcome) => outcome?,
+                    None => load.await?,
+                }
+            }
+            self.note_standing(&info);
+            self.read_running_answer().await
+        }
+        .await;
+        (self.topic.io, self.limit) = (io, None);
+        Ok(unless(GONE, loaded)?.is_some())
+    }
+
     async fn read_running_answer(&mut self) -> Outcome<()> {
         self.catch_up_output().await?;
         // If the output has expired meanwhile, a later record has its answer.
@@ -122,21 +148,32 @@ impl Conversation {
 ///
 /// Server-sent events are for a reader whose access was checked once. They end when that check has grown old, or when
 /// the conversation that it was for has gone. Any other watch ends only by a failure.
-pub async fn watch(topic: Topic, call: u64, control: Watched<Control>, request: Watch) -> Outcome<()> {
-    check_conversation(&request.conversation).and(check_count(request.last))?;
+/// It takes its place among the client's calls before this returns, which costs the client's next change one inspect.
+pub fn watch(
+    topic: Topic,
+    call: u64,
+    control: Watched<Control>,
+    request: Watch,
+) -> impl Future<Output = Outcome<()>> {
+    let checked = check_conversation(&request.conversation).and(check_count(request.last));
+    let is_placed = checked.is_ok() && !request.sse && request.from.is_none();
+    let mut opened = is_placed.then(|| topic.io.open_snapshot(topic.channel(&request.conversation)));
     let conversation = Conversation::new(&topic, &request.conversation);
     let ends_at = request.sse.then(|| topic.io.now() + Duration::from_millis(request.lasts.into()));
     let mut watcher =
         Watcher { conversation, call, control, request, unsent: String::new(), ends_at, life: None };
-    while watcher.snapshot().await? {
-        unless(GONE, watcher.follow().await)?;
-        if watcher.is_over() {
-            break;
+    async move {
+        checked?;
+        while watcher.snapshot(opened.take()).await? {
+            unless(GONE, watcher.follow().await)?;
+            if watcher.is_over() {
+                break;
+            }
         }
+        watcher.write_event(Object::of_type("reconnect"));
+        watcher.flush().await;
+        Ok(())
     }
-    watcher.write_event(Object::of_type("reconnect"));
-    watcher.flush().await;
-    Ok(())
 }
 
 struct Watcher {
@@ -194,7 +231,7 @@ impl Watcher {
     }
 
     /// Says whether the watch goes on.
-    async fn snapshot(&mut self) -> Outcome<bool> {
+    async fn snapshot(&mut self, opened: Option<Snapshot>) -> Outcome<bool> {
         self.conversation.shared = Some(self.shared());
         let (conversation, mut resumed_at) = (&mut self.conversation, None);
         if let Some(cursor) = self.request.from.take() {
@@ -209,7 +246,11 @@ impl Watcher {
                 None => (seq, r#""resumes":true,"#.into()),
             },
             None => {
-                conversation.load_with_output(self.request.last.map_or(Want::All, Want::Last)).await?;
+                let want = self.request.last.map_or(Want::All, Want::Last);
+                let load = OptionFuture::from(opened.map(|it| conversation.load_snapshot(it, want)));
+                if load.await.transpose()? != Some(true) {
+                    conversation.load_with_output(want).await?;
+                }
                 let unfinished = conversation.transcript.current().map_or(u64::MAX, |turn| turn.seq);
                 let start = conversation.start_of_last(self.request.last, u64::MAX).min(unfinished);
                 (start, if conversation.has_turns_before(start) { r#""more":true,"# } else { "" }.into())

@@ -38,8 +38,13 @@ class Link:
             raise Refused(Code.BAD_REQUEST, f"what a turn stores must be a JSON value: {error}") from None
         return self.engine.call(self.engine.loop.create_future(), decode, None, _write_request, request)
 
-    async def watch(self, op: str = "watch", /, **fields: object) -> AsyncGenerator[bytes, None]:
-        """Asks for each piece only once the last has been taken."""
+    async def watch(
+        self, op: str = "watch", announces: bool = False, /, **fields: object
+    ) -> AsyncGenerator[bytes, None]:
+        """Asks for each piece only once the last has been taken.
+
+        If it `announces`, an empty piece comes first and without a wait, once the call has been made.
+        """
         engine, ended = self.engine, self.ask(op, **fields)
         call, pull = engine.last_call, records.pull(engine.last_call)
         pulled: asyncio.Future[bytes] = engine.loop.create_future()
@@ -51,6 +56,8 @@ class Link:
         engine.watchers[call] = take
         ended.add_done_callback(lambda _: take(b""))
         try:
+            if announces:
+                yield b""
             while not ended.done():
                 pulled = engine.loop.create_future()
                 engine.queue(pull)

@@ -18,6 +18,7 @@ from .. import _records as records
 from .._client import Client
 from .._errors import Error, Refused
 from .._pool import loan_deadline
+from .._threads import is_on
 from ..wire.codes import Code
 from . import _feed as feed
 from . import _tracing as tracing
@@ -176,20 +177,33 @@ class Turns:
         page = await self._link.ask("read", conversation=conversation, last=last, before=before)
         return {"turns": [*map(with_parts, page["turns"])], "more": page["more"]}
 
-    async def watch(self, conversation: str, *, last: int | None = None) -> AsyncGenerator[Event, None]:
+    def watch(self, conversation: str, *, last: int | None = None) -> AsyncGenerator[Event, None]:
         """Gives a `snapshot` event, and then `turn`, `text`, `part` and `heartbeat` events without end.
 
-        It needs only `read`, and works before the first message. If the conversation is deleted or trimmed,
-        a new snapshot follows. Do not change a finished turn or any `content`, which other watchers share.
+        It needs only `read`, and works before the first message. It begins at this call, so the client's
+        later calls come as events. If the conversation is deleted or trimmed, a new snapshot follows. Do not
+        change a finished turn or any `content`, which other watchers share.
 
         Args:
             last: A snapshot has only so many of the latest turns, and every unfinished one.
         """
+        events = self._events(conversation, last, begins_now := is_on(self._link.engine.loop))
+        if begins_now:
+            # A generator would make its call only at the first wait for an event.
+            with contextlib.suppress(StopIteration):
+                events.asend(None).send(None)
+        return events
+
+    async def _events(
+        self, conversation: str, last: int | None, announces: bool
+    ) -> AsyncGenerator[Any, None]:
         shared = self._watched.setdefault(conversation, Shared())
         turns: builtins.list[TurnState] = []
-        async with contextlib.aclosing(
-            self._link.watch(conversation=conversation, last=last, sse=False)
-        ) as pieces:
+        pieces = self._link.watch("watch", True, conversation=conversation, last=last, sse=False)
+        async with contextlib.aclosing(pieces):
+            await anext(pieces)
+            if announces:
+                yield None
             async for piece in pieces:
                 for event in shared.events_in(piece, turns):
                     yield event
