@@ -142,6 +142,7 @@ export class Engine extends Driver implements Events {
   ): Promise<T> {
     const seconds = limits.timeout(timeout) / 1000;
     if (signal?.aborted) throw abortedUnsent(signal);
+    if (target) this.#failures.checkSender(target);
     const id = ++this.lastCall;
     const unwatch = signal && onAbort(signal, () => this.#cancel(id));
     let resolve!: Pending["resolve"], reject!: Pending["reject"];

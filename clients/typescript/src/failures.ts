@@ -6,9 +6,9 @@
  */
 
 import type { Driver } from "./driver.js";
-import { Refused, ignore } from "./errors.js";
+import { Refused, earlierCodes, ignore } from "./errors.js";
 import { collectGarbageIfAffordable } from "./garbage.js";
-import { FailedSends, type Send } from "./lineage.js";
+import { FailedSends, type Send, type Target } from "./lineage.js";
 
 const SWEEP_MS = 250;
 
@@ -92,6 +92,17 @@ export class Failures {
     return !this.areAllSeen && !this.#isLooking;
   }
 
+  /** Throws if the running task has sends to this channel whose refusal only another task has seen. */
+  checkSender(target: Target): void {
+    const cause = this.#failedSends.handedOverIn(target);
+    if (!cause) return;
+    const why = `an earlier send to the channel was refused: ${cause.message}`;
+    const error = new Refused("EARLIER_SEND_REFUSED", why);
+    if (cause.retryAfter !== undefined) error.retryAfter = cause.retryAfter;
+    earlierCodes.set(error, earlierCodes.get(cause) ?? cause.code);
+    throw error;
+  }
+
   /** A writer's wait has no `send`. */
   watch(call: number, promise: SendPromise<unknown>, error: unknown, send: Send | undefined): void {
     this.#hasBlocked ||= error instanceof Refused && error.code === "EARLIER_SEND_REFUSED";
@@ -103,6 +114,9 @@ export class Failures {
       if (!this.#unseen.has(call)) return;
       // A task that sees a refusal knows that its later sends were refused too. That is not true of an unknown ending.
       const followers = send && error instanceof Refused ? this.#failedSends.followersOf(send) : [];
+      if (send && error instanceof Refused)
+        for (const follower of this.#failedSends.handOver(send, error))
+          this.engine.commands.seen(follower.call);
       for (const told of [call, ...followers.map((follower) => follower.call)])
         if (this.#forget(told)) this.engine.commands.seen(told);
       this.#isLooking = !this.areAllSeen;

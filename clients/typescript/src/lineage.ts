@@ -6,6 +6,7 @@
 
 import { AsyncLocalStorage } from "node:async_hooks";
 
+import type { Refused } from "./errors.js";
 import type { Subject } from "./limits.js";
 
 export type Target = Pick<Subject, "topic" | "channel">;
@@ -58,9 +59,17 @@ function skipFinished(send: Send | undefined): Send | undefined {
   return send;
 }
 
+interface HandedOver {
+  first: Send;
+  cause: Refused;
+  followers: Set<Send>;
+}
+
 /** One client's failed sends that nobody has seen. */
 export class FailedSends {
   readonly #byChannel = new Map<string, Set<Send>>();
+  /** By channel: the refusals that only a task other than their maker has seen, each with its unseen followers. */
+  readonly #handedOver = new Map<string, Set<HandedOver>>();
 
   add(send: Send): void {
     const key = keyOf(send.target);
@@ -73,6 +82,39 @@ export class FailedSends {
     failed.delete(send);
     if (!failed.size) this.#byChannel.delete(key);
     send.finish();
+    const handed = this.#handedOver.get(key);
+    for (const it of handed ?? []) {
+      if (!it.followers.delete(send) || it.followers.size) continue;
+      handed!.delete(it);
+      it.first.finish();
+    }
+    if (handed && !handed.size) this.#handedOver.delete(key);
+  }
+
+  /**
+   * If the running task has not made `first`, its maker has handed the promise over, as a helper does. The maker's later
+   * sends, which this gives, then block only those that follow `first`, since the maker may still be streaming.
+   */
+  handOver(first: Send, cause: Refused): Send[] {
+    const [latest, key] = [latestSend.getStore(), keyOf(first.target)];
+    if (latest && first.leadsTo(latest)) return [];
+    const followers = [...this.#byChannel.get(key)!].filter(
+      (it) => it.order > first.order && first.leadsTo(it),
+    );
+    if (!followers.length) return [];
+    first.branch.unfinished++;
+    const handed = this.#handedOver.get(key) ?? new Set();
+    this.#handedOver.set(key, handed.add({ first, cause, followers: new Set(followers) }));
+    return followers;
+  }
+
+  /** The refusal that the running task has handed over without seeing it, if it has one in this channel. */
+  handedOverIn(target: Target): Refused | undefined {
+    const latest = this.#handedOver.size ? latestSend.getStore() : undefined;
+    if (!latest) return undefined;
+    for (const { first, cause } of this.#handedOver.get(keyOf(target)) ?? [])
+      if (first.leadsTo(latest)) return cause;
+    return undefined;
   }
 
   /** Those with which the running task has followed `first` to its channel. None if `first` is another task's. */

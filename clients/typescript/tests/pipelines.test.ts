@@ -93,6 +93,32 @@ test("a task that has streamed across awaits sends again after its first refusal
   await Promise.allSettled([...sends, elsewhere]);
 });
 
+test("a look at a helper's first refusal frees the channel for all but that helper", async () => {
+  using s = await stage();
+  const sends: Promise<unknown>[] = [];
+  let goOn!: () => void;
+  const isLookedAt = new Promise<void>((resolve) => (goOn = resolve));
+  async function stream(): Promise<void> {
+    for (const body of [TOO_LARGE, "b", "c"]) {
+      await setImmediate();
+      sends.push(s.client.send("chat", body));
+    }
+    await isLookedAt;
+    await rejects(s.client.send("chat", "d", { timeout: 1_000 }), BEHIND);
+  }
+  const streaming = stream();
+  while (sends.length < 3) await setImmediate();
+  await rejects(sends[0]!, { code: "MESSAGE_TOO_LARGE" });
+  const again = s.client.send("chat", "again");
+  equal(s.client.stats().queuedCalls, 1);
+  await s.one.open();
+  s.one.send(sent(await s.one.call("send"), 1));
+  await again;
+  goOn();
+  await streaming;
+  await Promise.allSettled(sends);
+});
+
 test("a look tells neither the task that has started the looker nor one that it has started", async () => {
   using s = await stage();
   const first = s.client.send("parent", TOO_LARGE);
