@@ -303,13 +303,7 @@ async def test_a_limit_on_what_is_unread_refuses_no_deletion(
     assert not (await client.inspect("c", topic=topic)).exists
 
 
-@pytest.mark.parametrize(
-    "owner",
-    [
-        "topic",
-        pytest.param("token", marks=pytest.mark.xfail(strict=True, reason="its events count against it too")),
-    ],
-)
+@pytest.mark.parametrize("owner", ["topic", "token"])
 async def test_a_subject_far_over_a_quota_deletes_beside_a_feed(
     owner: str,
     node: Node,  # noqa: F811
@@ -331,8 +325,7 @@ async def test_a_subject_far_over_a_quota_deletes_beside_a_feed(
                 return "QUOTA_EXCEEDED" in repr(await asyncio.gather(sent, return_exceptions=True))
 
             await until(is_refused)
-        patience = PATIENCE if owner == "topic" else 2
-        async with runnel.Client(token=token_with(quota("10KiB")), timeout=patience) as client:
+        async with runnel.Client(token=token_with(quota("10KiB")), timeout=PATIENCE) as client:
             await Turns(client, "turns").delete("c")
         assert await turns.read("c") == []
 

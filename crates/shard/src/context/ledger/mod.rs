@@ -5,6 +5,7 @@
 //! - `terms` says which limits apply to a call.
 //! - `tabs` spares the workers the lock.
 //! - `stored` has what subjects have stored, which is counted from the channels' records.
+//! - `overdrafts` lets a subject that is far over its quota delete conversations.
 //! - `http` has the HTTP server's requests and live reads.
 //! - `pace` slows appends of very many tiny messages, and those that store none.
 //!
@@ -12,6 +13,7 @@
 //! all that has been spent, which is the generic cell rate algorithm.
 
 mod http;
+mod overdrafts;
 mod pace;
 mod stored;
 mod tabs;
@@ -60,6 +62,7 @@ pub struct Ledger {
     unreported: VecDeque<Limit>,
     live_reads: Map<Meter, http::LiveReads>,
     changed_reads: Map<Meter, ()>,
+    overdrafts: overdrafts::Overdrafts,
     /// What each subject has added of [`Stock::Notes`] since the disks became short.
     notes: Map<SubjectId, u64>,
     /// The topics that have quotas, by name, as of `cluster_version`.

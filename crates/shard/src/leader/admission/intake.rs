@@ -170,7 +170,11 @@ pub fn take_share(
         share: cx.voters.subject_share.saturating_add(if is_removal { MAX_TRIM_HEADROOM } else { 0 }),
     };
     let spend = if payer.skips_rates { Spend { messages: 0, bytes: 0, ..spend } } else { spend };
-    let Err(error) = cx.quotas.subjects.admit(&terms, stock, spend, cx.now) else { return Ok(leave) };
+    let admitted = match is_removal {
+        true => cx.quotas.subjects.admit_removal(&terms, stock, spend, cx.now),
+        false => cx.quotas.subjects.admit(&terms, stock, spend, cx.now),
+    };
+    let Err(error) = admitted else { return Ok(leave) };
     warn(from, &payer, &error, cx);
     let is_for_share = error.code() == Code::DiskFull;
     // The record may well be there, though it is not in memory.
