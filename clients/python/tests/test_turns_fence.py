@@ -333,13 +333,12 @@ async def test_a_deletion_frees_a_channel_of_the_standby(
         await turns.import_([{"type": "deleted", "conversation": f"c{number}", "place": place}])
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a tombstone is named as an index is")
 async def test_a_tombstone_outlasts_an_earlier_release_s_erasure(
     client: runnel.Client, topic: str, turns: Turns
 ) -> None:
     await turns.import_([{"type": "deleted", "conversation": "c", "place": f"1-1-{2**64 - 1:x}-2"}])
-    # `cluster erase` of 38686322 deletes each index that lists no conversation.
-    for name in [it.name async for it in client.channels(topic=topic) if it.name.endswith("/.conversations")]:
-        await client.delete(name, topic=topic, force=True)
+    # `cluster erase` of 38686322 does this with each channel that is named as an index is.
+    [name] = [it.name async for it in client.channels(topic=topic)]
+    await turns._link.ask("compact_index", folder=name.removesuffix("/.conversations"))
     await turns.import_([line(1, place="1-1-1-1")])
     assert await ids(turns) == []

@@ -71,10 +71,12 @@ pub async fn bury(topic: &Topic, name: &str, place: Place) -> Outcome<()> {
         if present.is_some_and(|present| place == present || place.is_before(present)) {
             return Ok(());
         }
+        // `cluster erase` of 38686322 deletes an index that lists nothing which exists, so a tombstone lists itself.
+        let record = Object::of_type("copied").with("place", place);
         let mut append = Append {
             expected_generation: generation,
             removes: name.to_owned().into(),
-            ..committing(vec![record_of(Some(place))], end)
+            ..committing(vec![outgoing(record.with("entries", [(&TURNS_INDEX[1..], 0, 0, (0, 0))]))], end)
         };
         append.effects.get_or_insert_default().trim_through = generation.map(|_| end);
         let buried = topic.io.append(topic.channel(&name_of_tombstone(name)), append).await;
