@@ -114,6 +114,8 @@ async def test_a_reader_resumes_from_a_cursor_unless_that_is_of_another_past(
         async def get(path: str) -> Any:
             async with http.get(f"/c/{path}") as response:
                 found = json.loads((await response.content.readline()).removeprefix(b"data: "))
+                if response.ok and path.startswith("events"):
+                    assert found.pop("time") > 0
                 return (
                     {**found, "turns": "".join(it["id"] for it in found["turns"])}
                     if response.ok
@@ -217,8 +219,8 @@ async def test_old_turns_are_trimmed_and_free_their_room(
 ) -> None:
     turns, device = await Turns.open(client, topic, max_bytes=60_000), Device()
     spawn(turns.serve(names_history))
-    spawn(device.watch(turns.watch("ada/c")))
     await store_turns(client, topic, range(60), "ada/c")
+    spawn(device.watch(turns.watch("ada/c")))
     await turns.reindex()
     with pytest.raises(runnel.Refused, match="would pass its limit"):
         await turns.send("ada/c", "?")
