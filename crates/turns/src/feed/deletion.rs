@@ -17,7 +17,7 @@ use runnel_proto::wire::append::Mode;
 use runnel_proto::wire::{Append, ChannelInfo, Effects, Form, effects};
 use runnel_proto::{Code, Position};
 
-use super::Feed;
+use super::{Feed, damaged};
 use crate::conversation::writes::WAKE_ANY;
 use crate::conversation::{Conversation, GONE, Want, index};
 use crate::io::{outgoing, unknown, unless};
@@ -242,7 +242,10 @@ async fn unreported(topic: &Topic, name: &str, info: &ChannelInfo, committed: u6
     }
     // An operator's skip has committed its turn's message.
     match part.transcript.skips.keys().copied().min().filter(|&skipped| skipped < unread) {
-        Some(skipped) => Ok(unless(&[Code::Damaged], from(skipped).await)?.unwrap_or(part)),
+        Some(skipped) => match unless(&[Code::Damaged], from(skipped).await)? {
+            Some(conversation) => Ok(conversation),
+            None => damaged::read_around(topic, name, info, skipped.max(first)).await,
+        },
         None => Ok(part),
     }
 }

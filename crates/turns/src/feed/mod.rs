@@ -16,10 +16,12 @@
 //! | `report` | Makes events, and stores them |
 //! | `outbox` | Keeps a worker's events while the feed refuses them |
 //! | `deletion` | Closes a conversation, reports its turns, and deletes it |
+//! | `damaged` | Finds those turns among damaged records |
 //! | `consumer` | Gives a group's events to a host in batches |
 //! | `follower` | Keeps track of what a standby is owed |
 
 pub mod consumer;
+mod damaged;
 pub mod deletion;
 pub mod follower;
 pub mod outbox;
