@@ -538,6 +538,22 @@ async def test_a_purge_spares_the_outboxes(
     assert [it["id"] for it in await store.gets(1)] == [id]
 
 
+async def test_a_running_server_forwards_the_outbox_of_a_client_that_has_ended(
+    client: runnel.Client, topic: str, turns: Turns, store: Store, spawn: Spawn
+) -> None:
+    spawn(turns.serve(answer, deadline=0.5))
+    # The second is stored long after the sweep with which a server begins.
+    for number in range(2):
+        event = {"type": "deleted", "key": str(number), "conversation": "c", "life": 1, "seq": number}
+        await client.send(f".feed-{number}", json.dumps(event), topic=f"{topic}.output")
+        await store.gets(number + 1, "deleted")
+        await until(lambda: has_no_unread_outputs(client, topic))
+
+
+async def has_no_unread_outputs(client: runnel.Client, topic: str) -> bool:
+    return not [it async for it in client.channels(topic=f"{topic}.output", unread=True)]
+
+
 @pytest.mark.parametrize("is_server_lost", [False, True])
 async def test_refused_events_outlast_their_conversation_and_their_server(
     is_server_lost: bool,

@@ -2,12 +2,14 @@
 //!
 //! An outbox is a channel among the outputs, which every server may write and commit. The broker never reclaims what is
 //! unread, and an outbox is committed only as far as the feed has taken its events. So an event in an outbox counts as
-//! reported. The client that has written there forwards it, and if that one ends first, the next sweep does.
+//! reported. The client that has written there forwards it, and if that one ends first, any server does.
 
 use std::time::Duration;
 
+use futures_util::future::join_all;
 use runnel_client_core::{Channel, Failure, HoldOperation, LeaseOperation, Operation, Outcome, Reply};
 use runnel_proto::Token;
+use runnel_proto::name::DEFAULT;
 use runnel_proto::wire::{Append, Follow, Send, follow};
 
 use super::report::{EVENTS_AT_ONCE, PATIENCE};
@@ -42,6 +44,24 @@ pub(super) async fn put(topic: &Topic, number: u64, messages: Vec<Send>) -> Outc
     Ok(())
 }
 
+/// Looks so often for the outboxes whose clients have ended. That costs as much in a cluster of any size, unlike a sweep.
+pub async fn keep_adopting<T>(topic: &Topic, period: Duration) -> T {
+    loop {
+        topic.io.sleep(period).await;
+        if matches!(Feed::of(topic).await, Ok(Some(_))) {
+            let looks = (0..CHANNELS.into()).map(async |number| {
+                let info = topic.io.inspect(channel(topic, number)).await;
+                if info
+                    .is_ok_and(|it| it.groups.iter().any(|group| group.name == DEFAULT && group.unread > 0))
+                {
+                    keep_forwarding(topic, number);
+                }
+            });
+            join_all(looks).await;
+        }
+    }
+}
+
 /// Has one task of this client empty an outbox, however long that takes.
 pub fn keep_forwarding(topic: &Topic, number: u64) {
     let key = (topic.name.clone(), number);
@@ -73,8 +93,7 @@ pub fn keep_forwarding(topic: &Topic, number: u64) {
 async fn forward_page(feed: &Feed, number: u64) -> Outcome<bool> {
     let (io, outbox) = (&feed.topic.io, channel(&feed.topic, number));
     let info = io.inspect(outbox.clone()).await?;
-    let group =
-        info.groups.iter().find(|group| group.name == runnel_proto::name::DEFAULT && group.unread > 0);
+    let group = info.groups.iter().find(|group| group.name == DEFAULT && group.unread > 0);
     let Some(after) = group.and_then(|group| group.committed) else { return Ok(true) };
     let start = Some(follow::Start::After(after));
     let follow =

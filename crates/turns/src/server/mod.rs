@@ -18,6 +18,7 @@ use futures_util::{FutureExt, StreamExt};
 use runnel_client_core::{Failure, Outcome, Pool};
 use serde::Deserialize;
 
+use crate::feed::outbox;
 use crate::io::race;
 use crate::request::Control;
 use crate::topic::Topic;
@@ -25,6 +26,8 @@ use crate::watched::{Watched, lock};
 
 /// After its drain, a server waits at most this long for its handlers to clean up, and for their usage to be stored.
 const HANDOVER: Duration = Duration::from_secs(3);
+/// A server looks for abandoned outboxes once in so many of its loans' deadlines, which by default is a minute.
+const ADOPTION_DEADLINES: u32 = 15;
 
 #[derive(Deserialize)]
 pub struct Serve {
@@ -79,7 +82,9 @@ pub async fn serve(topic: Topic, call: u64, control: Watched<Control>, settings:
         while workers.poll_next_unpin(context) == Poll::Ready(Some(())) {}
         Poll::Pending
     });
-    let limit = race::<Outcome<Duration>>(taking, outputs::keep_sweeping(&server.topic)).await?;
+    let adopting = outbox::keep_adopting(&server.topic, ADOPTION_DEADLINES * server.deadline());
+    let limit =
+        race::<Outcome<Duration>>(taking, race(outputs::keep_sweeping(&server.topic), adopting)).await?;
     drop(member);
     let mut ending = workers.collect::<()>();
     if io.within(limit, &mut ending).await.is_none() {
