@@ -1350,6 +1350,21 @@ async def test_a_conversation_that_has_lost_its_start_does_not_pass_for_whole(
     await turns.send("c", "hello")
 
 
+async def test_a_client_that_remembers_a_conversation_notices_that_it_has_lost_its_start(
+    client: runnel.Client, topic: str, turns: Turns, spawn: Spawn, device: Device
+) -> None:
+    async def is_trimmed() -> bool:
+        return not (await client.read("c", topic=topic)).messages
+
+    spawn(turns.serve(echo))
+    await device.sees(await turns.send("c", "hello"), status="completed")
+    await client.admin.set_topic(topic, history=0.2, holds_turns=False)
+    await until(is_trimmed)
+    await client.admin.describe()
+    with pytest.raises(runnel.Refused, match="has lost its start"):
+        await turns.send("c", "again")
+
+
 async def test_an_answer_that_outgrows_the_topic_s_messages_is_stored_in_pieces(
     client: runnel.Client, topic: str, turns: Turns, spawn: Spawn, device: Device
 ) -> None:

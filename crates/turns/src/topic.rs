@@ -122,6 +122,12 @@ impl Topic {
             .fold(MAX_MESSAGE_BYTES, usize::min))
     }
 
+    /// Whether no conversation can lose its start, which a client that remembers one would not notice.
+    pub async fn keeps_history(&self) -> bool {
+        let cluster = self.io.cluster(Operation::Ready).await;
+        cluster.is_ok_and(|it| it.topic(self.name.as_bytes()).is_some_and(|topic| topic.history == NEVER))
+    }
+
     /// Creates the topics if they are missing, and refuses settings that would harm conversations.
     pub async fn open(self, Open { idle, max_attempts }: Open) -> Outcome<()> {
         let (io, mut has_created) = (&self.io, false);

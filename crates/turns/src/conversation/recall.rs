@@ -81,7 +81,7 @@ impl Conversation {
         let is_known = self.recall(|entry| {
             sent = entry.sent;
             Some(entry.transcript.for_sender())
-        });
+        }) && self.topic.keeps_history().await;
         let position = self.transcript.position;
         if !is_known || (sent <= position && self.transcript.current().is_none()) {
             return is_known;

@@ -274,7 +274,7 @@ impl Worker<'_> {
     /// remembered, and its conditions have the broker confirm that.
     async fn start_from_memory(&mut self) -> Outcome<Option<Turn>> {
         let (topic, message, token) = (&self.server.topic, self.committed.next(), self.token());
-        if self.failures() > 0 || !topic.io.knows_time() {
+        if self.failures() > 0 || !topic.io.knows_time() || !topic.keeps_history().await {
             return Ok(None);
         }
         topic.io.within(RECALL_PATIENCE, self.loan.news_after(self.committed)).await.transpose()?;
