@@ -468,3 +468,5 @@ When you add an entry, add one line for it to the list where it belongs.
 - [5135](5135-three-guesses-undone.md) Three guesses about contexts and graphs are undone, since they broke more than they fixed.
 - [5190](5190-forty-machines-before-and-after.md) Forty machines before and after spaced writes and quicker catching up, and what stands in the way.
 - [5199](5199-speed-and-what-was-undone.md) The speed work, the open bugs, the fixes that were undone, and what has had no independent test.
+- [5310](5310-a-request-says-what-it-was-meant-for.md) A page's request names its conversation or its deadline, since no server can tell a late copy by itself.
+- [5312](5312-a-watch-takes-its-place-with-one-inspect.md) A watch takes its place with one inspect, and holds up no write.

@@ -1023,3 +1023,9 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [5155](5155-a-watch-must-not-hold-up-writes.md) A watch held up its client's writes, so its fix was undone.
 - [5130](5130-a-context-came-back-too-eagerly.md) A context came back too eagerly.
 - [5136](5136-an-edited-object-is-not-replaced.md) An object that a tool has edited and replaced is not replaced in a replay.
+- [5311](5311-a-step-ends-by-its-deadline.md) A step that a quota kept out outlasted its deadline.
+- [5313](5313-a-helper-s-sends-blocked-its-caller.md) In TypeScript, a helper's refused sends blocked its caller.
+- [5314](5314-an-overdraft-for-removals.md) A subject far over its token's quota could not delete beside a feed.
+- [5315](5315-two-bugs-beside-earlier-programs.md) An earlier erasure deleted tombstones, and an earlier server drops a dead remover's work.
+- [5316](5316-a-damaged-message-s-turn-had-no-event.md) A damaged message's turn had no event.
+- [5317](5317-older-faults-of-turns-and-clients.md) A stranded outbox, a stale memory, a pipeline's second pipe, and other older faults.

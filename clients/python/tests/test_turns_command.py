@@ -469,3 +469,14 @@ async def test_a_step_s_usage_is_stored_with_it_and_only_once(
         step = {"name": "s", "result": 1, "usage": {"tokens": 20}}
         assert [await post(http, f"{puppet.calls[0]['steps_url']}/end", step) for _ in "12"] == [204, 204]
     assert (await turns.read("c"))[0]["usage"] == {"tokens": 20}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a command sees only the next program")
+async def test_consume_commits_nothing_that_a_later_program_of_its_pipeline_has_not_read(
+    cluster: Cluster, client: runnel.Client, topic: str
+) -> None:
+    for number in range(3):
+        await client.send(topic, str(number))
+    pipeline = f"{shlex.quote(str(PROGRAM))} consume {topic} -n 3 --raw | cat | head -1"
+    await asyncio.to_thread(subprocess.run, pipeline, shell=True, env=cluster.environment(), check=True)
+    assert (await client.inspect(topic)).groups["default"].unread >= 2

@@ -367,7 +367,7 @@ async def test_a_watcher_looks_for_a_closed_conversation_s_deletion_before_its_n
     await until(is_prompt)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a deletion forgets its messages' ids")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="without a proviso it looks like a new one")
 async def test_a_woken_server_s_message_revives_no_deleted_conversation(turns: Turns, gate: Gate) -> None:
     async def repeat_elsewhere_and_delete() -> None:
         await turns.send("c", "secret", id="a")

@@ -1,6 +1,6 @@
 //! A query's place among its client's calls, and whom a refusal blocks.
 
-use runnel_client_core::{CallId, HoldOperation, Operation, Sender, Start};
+use runnel_client_core::{CallId, HoldOperation, Operation, Sender, SnapshotPart, Start};
 use runnel_proto::Code;
 use runnel_proto::wire::{self, Follow, Followed, answer, call};
 
@@ -47,6 +47,32 @@ fn a_change_waits_for_the_earlier_queries_of_its_channel_through_a_failover() {
     assert_eq!(sent(&mut stage), ["Send", "Read"]);
     stage.answer(2, 6, refused(Code::NoSuchChannel));
     assert_eq!(Vec::from_iter(stage.calls().iter().map(|call| (call.number, call.previous))), [(7, 5)]);
+}
+
+#[test]
+fn only_a_removal_waits_for_the_rest_of_a_snapshot() {
+    let mut stage = open();
+    let read_for_snapshot = |stage: &mut Stage, part| {
+        let (now, deadline) = (stage.now, stage.deadline());
+        let read = Operation::Read("chat".into(), Start::Oldest, 0);
+        let id = stage.machine.call_for_snapshot(now, deadline, read, part);
+        stage.settle();
+        id
+    };
+    let first = read_for_snapshot(&mut stage, SnapshotPart::First);
+    stage.send("a");
+    stage.call(Operation::Delete { channel: "chat".into(), force: true });
+    stage.send("b");
+    assert_eq!(sent(&mut stage), ["Read"]);
+    stage.answer(1, 2, page());
+    assert_eq!(sent(&mut stage), ["Send"]);
+    read_for_snapshot(&mut stage, SnapshotPart::Later);
+    assert_eq!(sent(&mut stage), ["Read"]);
+    stage.answer(1, 4, page());
+    assert!(sent(&mut stage).is_empty());
+    stage.machine.close_snapshot(stage.now, first);
+    stage.settle();
+    assert_eq!(sent(&mut stage), ["Delete", "Send"]);
 }
 
 #[test]

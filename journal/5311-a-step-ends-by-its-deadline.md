@@ -1,0 +1,22 @@
+# 5311. A step outlasted its deadline
+
+**Found by** a review. While a quota or a full disk refused a step's record, `turn.step` waited without a limit.
+
+**Cause.** [4701](4701-a-reader-waited-two-timeouts.md) knew no ending that was better than the wait.
+
+| Option | Verdict |
+|---|---|
+| Raise an error in the handler | A framework takes it for the tool's own, and tells the model that a tool has failed which has run. |
+| Return the result, and store it later | That calls something stored which is not, and the next step's `begin` must wait anyway. |
+| End the attempt, and drop the record | The tool runs again. |
+| **End the attempt, and keep storing the record** | Chosen. The handler is cancelled, as in an outage. Once there is room, the turn is postponed for no time, and the next attempt finds the result. |
+
+4701 feared that a turn whose text overdraws a rate before a step would never get past it. Now each attempt stores at least the record that ended it. A `begin` that an earlier attempt has stored is not waited for again: if it is refused, the worker only makes the checks that storing it would have made.
+
+The deadline is slept in two halves, so that a handler which blocks its event loop does not use up another step's time.
+
+**Costs.** A refusal that lasts longer than the client's `timeout` now costs one more attempt, and cancels the tools that run beside that step. A handler that names its steps differently in each attempt has no such progress.
+
+**Test.** `test_a_step_that_a_quota_keeps_out_ends_by_its_deadline`. As an expected failure it asked for `Refused`, which would say that the step has had no effect. It now requires the cancellation, one run of the tool, and the finished turn.
+
+**A replay and a tail** were tried again, with a timeout of 2 s. Without a cluster, and with all nodes killed or frozen, a replay and a new tail fail after 2.0 s. A tail that is waiting fails after 32.0 s, which is its follow's wait and one timeout.
