@@ -471,3 +471,5 @@ When you add an entry, add one line for it to the list where it belongs.
 - [5201](5201-judges-that-excused-too-much.md) The judges of clocks and of repairs are strict again, and two that demanded too much are mended.
 - [5202](5202-what-two-clocks-cannot-decide.md) Four faults of time that two clocks cannot decide.
 - [5203](5203-the-dependencies-and-their-advisories.md) The dependencies, checked against their advisories.
+- [5310](5310-a-request-says-what-it-was-meant-for.md) A page's request names its conversation or its deadline, since no server can tell a late copy by itself.
+- [5312](5312-a-watch-takes-its-place-with-one-inspect.md) A watch takes its place with one inspect, and holds up no write.

@@ -1037,3 +1037,9 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [5368](5368-a-pydantic-history-lost-its-own-requests.md) A Pydantic AI agent's later runs lost what its history had in its requests.
 - [5369](5369-a-pydantic-tool-ran-before-its-call-was-shown.md) A Pydantic AI tool could run before the answer had its call.
 - [5370](5370-a-stop-hid-an-output-function.md) A stop hid a Pydantic AI output function's call.
+- [5311](5311-a-step-ends-by-its-deadline.md) A step that a quota kept out outlasted its deadline.
+- [5313](5313-a-helper-s-sends-blocked-its-caller.md) In TypeScript, a helper's refused sends blocked its caller.
+- [5314](5314-an-overdraft-for-removals.md) A subject far over its token's quota could not delete beside a feed.
+- [5315](5315-two-bugs-beside-earlier-programs.md) An earlier erasure deleted tombstones, and an earlier server drops a dead remover's work.
+- [5316](5316-a-damaged-message-s-turn-had-no-event.md) A damaged message's turn had no event.
+- [5317](5317-older-faults-of-turns-and-clients.md) A stranded outbox, a stale memory, a pipeline's second pipe, and other older faults.
