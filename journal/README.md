@@ -473,3 +473,5 @@ When you add an entry, add one line for it to the list where it belongs.
 - [5203](5203-the-dependencies-and-their-advisories.md) The dependencies, checked against their advisories.
 - [5310](5310-a-request-says-what-it-was-meant-for.md) A page's request names its conversation or its deadline, since no server can tell a late copy by itself.
 - [5312](5312-a-watch-takes-its-place-with-one-inspect.md) A watch takes its place with one inspect, and holds up no write.
+- [5260](5260-a-copy-is-its-whole-checkpoint.md) A copy is its whole checkpoint: reclaiming goes on beside an export, and only the files' removal waits.
+- [5261](5261-a-backup-of-snapshots-tells-the-cluster.md) A backup of snapshots tells the running cluster, and no design covers one that can't.
