@@ -26,15 +26,17 @@ from pydantic_ai.messages import (
 
 from ..turns import Part
 from . import _content, _parts
-from ._pydantic_steps import packed, unpacked
-from ._step_log import pieces_of, texts_in
+from ._pydantic_steps import parts_of, unpacked
+from ._step_log import texts_in
 
 
 def parts_of_response(response: ModelResponse) -> list[Part]:
     is_plain = all(
-        isinstance(it, TextPart | ToolCallPart) and not it.provider_details for it in response.parts
+        isinstance(it, TextPart | ToolCallPart)
+        and not (it.provider_details or getattr(it, "tool_kind", None))
+        for it in response.parts
     )
-    return [] if is_plain else _parts_of(response)
+    return [] if is_plain else parts_of(response)
 
 
 def parts_of_result(event: FunctionToolResultEvent, tools: Any) -> list[Part]:
@@ -46,18 +48,16 @@ def parts_of_result(event: FunctionToolResultEvent, tools: Any) -> list[Part]:
     if event.content:
         # A capability's tool may speak with less authority than a user.
         own += tool_user_parts(tools, ToolCallPart(result.tool_name), event.content)
-    return _parts_of(ModelRequest(parts=own))
+    return parts_of(ModelRequest(parts=own))
 
 
-def _parts_of(message: ModelMessage) -> list[Part]:
-    return [
-        {"type": _parts.OWN_MESSAGE, "of": "pydantic-ai", "result": piece}
-        for piece in pieces_of(packed(message))
-    ]
+def restored(
+    messages: list[ModelMessage], given: Sequence[Any], parts: list[Part], owners: dict[int, str]
+) -> list[ModelMessage]:
+    """`messages` are what Pydantic AI has made of AG-UI's `given`, and `parts` what those were made of.
 
-
-def restored(messages: list[ModelMessage], given: Sequence[Any], parts: list[Part]) -> list[ModelMessage]:
-    """`messages` are what Pydantic AI has made of AG-UI's `given`, and `parts` what those were made of."""
+    `owners` gets the id of the call that each content has come with, by that part's own id.
+    """
     responses: defaultdict[object, list[ModelResponse]] = defaultdict(list)
     results: defaultdict[object, list[ModelRequest | None]] = defaultdict(list)
     for result, message in _kept_in(parts):
@@ -72,7 +72,9 @@ def restored(messages: list[ModelMessage], given: Sequence[Any], parts: list[Par
     ):
         kept[it["toolCallId"]].append(_take(results[_key(it["toolCallId"], it["content"])]))
     return [
-        _take(responses[_gist(it)]) or it if isinstance(it, ModelResponse) else _with_results(it, kept)
+        _take(responses[_gist(it)]) or it
+        if isinstance(it, ModelResponse)
+        else _with_results(it, kept, owners)
         for it in messages
     ]
 
@@ -99,7 +101,9 @@ def _kept_in(parts: list[Part]) -> Iterator[tuple[Part | None, Any]]:
                 result = part if _parts.kind_of(part) else None
 
 
-def _with_results(request: ModelRequest, kept: dict[str, list[ModelRequest | None]]) -> ModelRequest:
+def _with_results(
+    request: ModelRequest, kept: dict[str, list[ModelRequest | None]], owners: dict[int, str]
+) -> ModelRequest:
     parts: list[Any] = []
     # A result's content follows all the results of its response.
     content: list[Any] = []
@@ -109,6 +113,7 @@ def _with_results(request: ModelRequest, kept: dict[str, list[ModelRequest | Non
         elif own := _take(kept[part.tool_call_id]):
             parts.append(own.parts[0])
             content += own.parts[1:]
+            owners |= dict.fromkeys(map(id, own.parts[1:]), part.tool_call_id)
         else:
             parts.append(part)
     return dataclasses.replace(request, parts=parts + content)

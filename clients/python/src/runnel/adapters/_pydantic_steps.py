@@ -16,9 +16,10 @@ import functools
 import json
 import zlib
 from collections import Counter
-from collections.abc import AsyncIterator, Iterator, Sequence
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterator, Sequence
 from typing import Any
 
+from pydantic import TypeAdapter
 from pydantic_ai import (
     Agent,
     ApprovalRequired,
@@ -26,22 +27,30 @@ from pydantic_ai import (
     CallToolsNode,
     ModelRetry,
     RunContext,
+    RunUsage,
     ToolFailed,
 )
 from pydantic_ai.capabilities import AbstractCapability, CapabilityOrdering, Hooks
 from pydantic_ai.exceptions import ToolFailedError, ToolRetryError
-from pydantic_ai.messages import ModelMessage, ModelMessagesTypeAdapter, ModelResponse
+from pydantic_ai.messages import (
+    ModelMessage,
+    ModelMessagesTypeAdapter,
+    ModelResponse,
+    ThinkingPart,
+    ToolCallPart,
+)
 from pydantic_ai.models import CompletedStreamedResponse, Model
 from pydantic_ai.models.wrapper import WrapperModel
 
-from ..turns import Turn
+from ..turns import Part, Turn
 from . import _parts, _values
 from ._changes import Changes, without_lost
 from ._json import as_json
 from ._records import digest
-from ._step_log import StepLog
+from ._step_log import StepLog, pieces_of
 
 Json = dict[str, Any]
+Tell = Callable[[list[Part]], Awaitable[None]]
 
 # A step may have about 1 MiB. A tool with a larger result runs again in a replay.
 _MAX_BYTES = 768 << 10
@@ -51,6 +60,7 @@ _REFUSAL_ERRORS = (ModelRetry, ToolFailed, ToolRetryError, ToolFailedError)
 # The errors that end a run until it is given a reply.
 _QUESTIONS: dict[str, Any] = {"approval": ApprovalRequired, "deferred": CallDeferred}
 _REPEATS = {"repeats": True}
+_USAGE = TypeAdapter(RunUsage)
 # The hooks that can reject or rewrite what a model has written.
 _JUDGING_HOOKS = (
     *("after_model_request", "wrap_model_request", "after_run", "wrap_run"),
@@ -67,6 +77,13 @@ def unpacked(text: str) -> Any:
     return ModelMessagesTypeAdapter.validate_json(zlib.decompress(base64.b64decode(text)))[0]
 
 
+def parts_of(message: ModelMessage) -> list[Part]:
+    return [
+        {"type": _parts.OWN_MESSAGE, "of": "pydantic-ai", "result": piece}
+        for piece in pieces_of(packed(message))
+    ]
+
+
 @dataclasses.dataclass
 class _Caller:
     """A run or a tool that is running the application's code."""
@@ -77,21 +94,33 @@ class _Caller:
     # Whether it has emitted an event or enqueued a message, which its stored result would lack.
     has_spoken: bool = False
     runs: Counter[str] = dataclasses.field(default_factory=Counter)
+    # What those runs have added to its own run's usage, which that run's limits count.
+    delegated: RunUsage = dataclasses.field(default_factory=RunUsage)
 
 
 _caller: contextvars.ContextVar[_Caller | None] = contextvars.ContextVar("caller", default=None)
 
 
 class Steps(AbstractCapability[Any]):
-    """For one run, which `name` tells from the turn's others. It resumes the runs named `earlier`."""
+    """For one run, which `name` tells from the turn's others. It resumes the runs named `earlier`.
+
+    The outermost has `tell`, which returns once the answer has the run's events so far, and then these parts.
+    """
 
     def __init__(
-        self, turn: Turn, name: str, earlier: Sequence[str] = (), outer: _Caller | None = None
+        self,
+        turn: Turn,
+        name: str,
+        earlier: Sequence[str] = (),
+        outer: _Caller | None = None,
+        tell: Tell | None = None,
     ) -> None:
+        self._tell = tell
         self._turn, self._name, self._earlier, self._outer = turn, name, earlier, outer
         self._root: Steps = outer.steps._root if outer else self
         self._loop: asyncio.AbstractEventLoop = outer.steps._loop if outer else asyncio.get_running_loop()
         self.deps: Any = None
+        self._usage: RunUsage | None = None
         self._log = StepLog(turn, lambda number: f"model-{_prefix_of(name)}{number}")
         self._stored_responses = self._log.texts()
         self._stored_steps = set(turn.steps)
@@ -104,6 +133,8 @@ class Steps(AbstractCapability[Any]):
         self.would_repeat_tools = False
         self.tools: Any = None
         self.output_tools: set[str] = set()
+        # The ids of the calls of output functions, which the answer has in private parts.
+        self.announced: list[str] = []
         # The responses that have passed the hooks of their requests.
         self.responses: list[ModelResponse] = []
 
@@ -120,7 +151,7 @@ class Steps(AbstractCapability[Any]):
             ctx.root_capability.apply(capabilities.append)
         judges = (it for it in capabilities if not isinstance(it, Steps) and _is_judge(it))
         self.has_judges = bool(getattr(ctx.agent, "_output_validators", None) or any(judges))
-        self.deps, self._changes = ctx.deps, Changes(self._turn, ctx.deps)
+        self.deps, self._usage, self._changes = ctx.deps, ctx.usage, Changes(self._turn, ctx.deps)
         if prefixes := tuple(f"tool-{_prefix_of(it)}" for it in self._earlier):
             self._changes.restore(it for name, it in self._turn.steps.items() if name.startswith(prefixes))
         with self._calling(self._name):
@@ -138,16 +169,59 @@ class Steps(AbstractCapability[Any]):
         self.tools = ctx.tool_manager
         if self._is_left:
             return await handler(args)
+        # A capability's own tool changes the run's state.
+        value = await self._call(ctx, call, lambda: handler(args), must_repeat=bool(tool_def.capability_id))
+        self.count(RunUsage(tool_calls=1))
+        return value
+
+    async def wrap_output_process(
+        self, ctx: RunContext[Any], *, output_context: Any, output: Any, handler: Any
+    ) -> Any:
+        """An output function may have effects as a tool has. The output's validators run in its step."""
+        call = output_context.tool_call
+        if self._is_left or ctx.partial_output or not (call and output_context.has_function):
+            return await handler(output)
+        await self._announce(call, ctx.messages)
+        try:
+            return await self._call(ctx, call, lambda: handler(output), is_output=True)
+        except _REFUSAL_ERRORS:
+            if self._tell:
+                await self._tell([_parts.unshown_call(call.tool_call_id, [])])
+            raise
+
+    async def _announce(self, call: ToolCallPart, messages: list[ModelMessage]) -> None:
+        """Readers get no output before it is accepted, but a later model must hear of a cut call."""
+        if self._tell:
+            parts = [_parts.tool_call(call.tool_call_id, call.tool_name, call.args_as_json_str())]
+            last = next(it for it in reversed(messages) if isinstance(it, ModelResponse))
+            if thoughts := [it for it in last.parts if isinstance(it, ThinkingPart)]:
+                own = parts_of(dataclasses.replace(last, parts=[*thoughts, call]))
+                parts += own if len(own) == 1 else []
+            self.announced.append(call.tool_call_id)
+            await self._tell([_parts.unshown_call(call.tool_call_id, parts)])
+
+    async def _call(
+        self,
+        ctx: RunContext[Any],
+        call: ToolCallPart,
+        function: Callable[[], Awaitable[Any]],
+        must_repeat: bool = False,
+        is_output: bool = False,
+    ) -> Any:
+        """A 429 inside an output function postpones the turn, since that is often a further agent."""
         # Some models give a later call the same id.
         self._calls[id := call.tool_call_id] += 1
         name = f"tool-{_prefix_of(self._name)}{self._calls[id]}-{_parts.call_digest(id)}"
         live: list[Any] = []
 
         async def run() -> Json:
+            # A stop must not find a call running that the answer lacks, or has without its reasoning.
+            if self._tell:
+                await self._tell([])
             changes = self._changes.watch()
             with self._calling(name) as caller:
                 try:
-                    live.append(await handler(args))
+                    live.append(await function())
                     outcome = _outcome_of(live[0])
                 except _REFUSAL_ERRORS as error:
                     live.append(error)
@@ -160,11 +234,12 @@ class Steps(AbstractCapability[Any]):
                     live.append(question)
                     return asked | (_REPEATS if caller.has_spoken else _question_of(question))
                 except Exception:
-                    self._root.would_repeat_tools = True
+                    self._root.would_repeat_tools |= not is_output
                     raise
             changed = changes()
-            # A capability's own tool changes the run's state.
-            if not outcome or caller.has_spoken or "lost" in changed or tool_def.capability_id:
+            if caller.delegated.requests:
+                changed["usage"] = _USAGE.dump_python(caller.delegated, mode="json")
+            if not outcome or caller.has_spoken or "lost" in changed or must_repeat:
                 return changed | _REPEATS
             return changed | outcome
 
@@ -179,13 +254,21 @@ class Steps(AbstractCapability[Any]):
                 ]
                 live += refusals or [_values.decode(stored["value"])]
                 # The run's limits count it as they did.
-                ctx.usage.tool_calls += not refusals
+                ctx.usage.incr(delegated := _USAGE.validate_python(stored.get("usage", {})))
+                ctx.usage.tool_calls += not (refusals or is_output)
+                self.count(delegated)
         if not live:
             with self._calling(name):
-                return await handler(args)
+                live.append(await function())
         if isinstance(live[0], (*_REFUSAL_ERRORS, ApprovalRequired, CallDeferred)):
             raise live[0]
         return live[0]
+
+    def count(self, usage: RunUsage) -> None:
+        """Notes what has been added to the run's usage, for the callers that have given it theirs."""
+        if self._outer and self._usage is self._outer.steps._usage:
+            self._outer.delegated.incr(usage)
+            self._outer.steps.count(usage)
 
     def _restore_calls_of(self, ctx: RunContext[Any]) -> None:
         """The stored calls of the latest response have ended before any that runs now."""
@@ -241,6 +324,7 @@ class _SteppedModel(WrapperModel):
             response = await self.wrapped.request(messages, model_settings, model_request_parameters)
             self._steps.bill(response)
             await self._steps.store(response)
+        self._steps.count(RunUsage(requests=1) + response.usage)
         return response
 
     @contextlib.asynccontextmanager
@@ -250,6 +334,7 @@ class _SteppedModel(WrapperModel):
         parameters = model_request_parameters
         if (stored := self._steps.stored_response(parameters)) is not None:
             yield CompletedStreamedResponse(stored, model_request_parameters=parameters, replay_events=True)
+            self._steps.count(RunUsage(requests=1) + stored.usage)
             return
         async with self.wrapped.request_stream(messages, model_settings, parameters, run_context) as stream:
             try:
@@ -257,6 +342,7 @@ class _SteppedModel(WrapperModel):
             finally:
                 self._steps.bill(response := stream.get())
         await self._steps.store(response)
+        self._steps.count(RunUsage(requests=1) + response.usage)
 
 
 def _prefix_of(name: str) -> str:
