@@ -15,13 +15,13 @@ use crate::{Archive, BackupOptions, Error, Location, Taken};
 
 /// Adds a backup of some folders to the archive at `to`, which is created if need be. `now` is in milliseconds since the
 /// Unix epoch. A folder whose index or recent log is damaged is left out, as long as there is another.
-/// `announce` gets the folders' description of their cluster before anything is copied.
+/// `announce` gets the folders' description of their cluster before anything is copied, and may refuse the backup.
 pub fn back_up(
     folders: &[PathBuf],
     to: &Location,
     options: BackupOptions,
     now: u64,
-    announce: impl Fn(&Cluster),
+    announce: impl Fn(&Cluster) -> Result<(), Error>,
 ) -> Result<Taken, Error> {
     let mut sources = folders.iter().map(|folder| Source::lock(folder)).collect::<Result<Vec<_>, _>>()?;
     if to.is_folder() {
@@ -66,11 +66,11 @@ fn write(
     archive: &Archive,
     options: BackupOptions,
     now: u64,
-    announce: impl Fn(&Cluster),
+    announce: impl Fn(&Cluster) -> Result<(), Error>,
 ) -> Result<Taken, Error> {
     let gathered = Gathered::new(sources, now)?;
     let draft = Draft::begin(archive, &gathered.cluster, options, now)?;
-    announce(&gathered.cluster);
+    announce(&gathered.cluster)?;
     let shards = Vec::from_iter(gathered.cluster.hash_ranges()).into_par_iter().map(|(shard, hashes)| {
         let missing = ShardManifest {
             shard: shard.0,

@@ -168,7 +168,7 @@ impl Choice {
             );
             note!(
                 "The new cluster REPLACES cluster {}, whose nodes were at {}. Any of those nodes that meets it stops for \
-                 good, and its clients end. The restored nodes call only the cluster that --replace has named, and any that it was calling.",
+                 good, and its clients end. The restored nodes call only the cluster that --replace has named, and any that it has replaced by a plan in this archive.",
                 ids.join(", "),
                 nodes.join(", ")
             );

@@ -4,7 +4,7 @@ use std::borrow::Borrow;
 use std::cell::Cell;
 use std::path::PathBuf;
 use std::process::ExitCode;
-use std::sync::Mutex;
+use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
@@ -24,8 +24,8 @@ const DEFAULT_STREAMS: u8 = 4;
 const DEFAULT_PATIENCE: &str = "1m";
 /// How often the progress is printed.
 const REMARK_GAP: Duration = Duration::from_secs(10);
-/// How long a backup of folders waits for any node of their cluster to answer.
-const PROBE_DEADLINE: Duration = Duration::from_secs(3);
+/// How long a backup of folders waits for each answer of their cluster, which may well be unable to run.
+const ANNOUNCING_DEADLINE: Duration = Duration::from_secs(3);
 const ERASURE_NEEDS: &str = "`cluster erase` will not ask for this archive. Give it --archive and --prefix unasked, \
      or a restore brings the erased channels back.";
 
@@ -42,6 +42,9 @@ pub struct Args {
     /// Copy every message, also those that the archive has already
     #[arg(long)]
     full: bool,
+    /// Accept folders from before an erasure that their running cluster has made. A restore brings those channels back
+    #[arg(long, requires = "folders")]
+    unerase: bool,
     /// How many shards to read from each node at once. They yield to live messages
     #[arg(long, value_name = "N", default_value_t = DEFAULT_STREAMS, value_parser = clap::value_parser!(u8).range(1..=32))]
     streams: u8,
@@ -60,8 +63,18 @@ pub fn run(args: Args, connection: &Connection) -> Result<ExitCode> {
         back_up_cluster(open, connection.builder()?, options, args.streams, args.wait)?
     } else {
         let announce = |folders: &Cluster| {
-            is_noted
-                .set(is_noted.get() || folders.backed_up_at != 0 || announce(folders, connection).is_ok());
+            let is_overtaken =
+                |running: &Cluster| running.erase_before > folders.erase_before && !args.unerase;
+            let running = announce(folders, connection, is_overtaken).ok();
+            is_noted.set(is_noted.get() || folders.backed_up_at != 0 || running.is_some());
+            match running.filter(|running| is_overtaken(running)) {
+                Some(running) => Err(Error::Refused(format!(
+                    "these folders are from before the cluster's erasure of {}, so a restore of them would bring the erased channels \
+                     back. Take new snapshots, or back up the running cluster, or add --unerase",
+                    units::time(running.erase_before)
+                ))),
+                None => Ok(()),
+            }
         };
         runnel_archive::back_up(&args.folders, &location, options, now(), announce)?
     };
@@ -72,9 +85,13 @@ pub fn run(args: Args, connection: &Connection) -> Result<ExitCode> {
     let is_unannounced = !args.folders.is_empty() && !is_noted.get();
     if is_unannounced && unmarked.is_empty() {
         // A snapshot that can be written looks like the folder itself.
-        text += &format!(
-            "\nThe cluster could not be told of this backup, and learns of it when these folders serve again under this release. If they are copies or snapshots, {ERASURE_NEEDS}"
+        let remark = format!(
+            "The cluster could not be told of this backup, and learns of it when these folders serve again under this release. If they are copies or snapshots, {ERASURE_NEEDS}"
         );
+        if connection.json {
+            note!("{remark}");
+        }
+        text += &format!("\n{remark}");
     }
     connection.answer(text, json)?;
     if let Some(error) = unmarked.first().filter(|_| is_unannounced) {
@@ -100,20 +117,26 @@ pub fn run(args: Args, connection: &Connection) -> Result<ExitCode> {
 }
 
 /// Tells the cluster from which some folders come that it has backups, if it is running. No mark in a snapshot would reach it.
-fn announce(folders: &Cluster, connection: &Connection) -> Result<()> {
+/// Gives its description as of then, so any later erasure asks for the archive.
+fn announce(
+    folders: &Cluster,
+    connection: &Connection,
+    will_be_refused: impl Fn(&Cluster) -> bool,
+) -> Result<Arc<Cluster>> {
     let members = || folders.members.iter().map(|member| member.address.clone()).collect();
     let servers: Vec<String> = connection.servers.clone().unwrap_or_else(members);
-    let builder = connection.builder()?.servers(servers.clone()).cluster_id(folders.id);
-    let prober = builder.clone().deadline(connection.deadline.min(PROBE_DEADLINE));
+    let deadline = connection.deadline.min(ANNOUNCING_DEADLINE);
+    let builder = connection.builder()?.servers(servers.clone()).cluster_id(folders.id).deadline(deadline);
     call(&builder, async |client| {
         // A client would wait out its deadline for a cluster that is down, which is the usual case.
-        select_ok(servers.iter().map(|address| Box::pin(prober.node_status(address)))).await?;
-        let cluster = client.describe().await?;
-        if cluster.backed_up_at == 0 {
-            // That quiets no alert, since the backup may yet fail.
-            client.record_backup(1).await?;
+        select_ok(servers.iter().map(|address| Box::pin(builder.node_status(address)))).await?;
+        let running = client.describe().await?;
+        if running.backed_up_at != 0 || will_be_refused(&running) {
+            return Ok(running);
         }
-        Ok(())
+        // That quiets no alert, since the backup may yet fail.
+        client.record_backup(1).await?;
+        client.describe().await
     })
 }
 

@@ -102,7 +102,7 @@ async fn a_backup_of_snapshots_has_every_later_erasure_of_their_running_cluster_
     let snapshot = place.path().join("snapshot");
     disk::copy(&cluster.folder(NodeId(1)), &snapshot).unwrap();
     cluster.start_all();
-    cluster.run("cluster erase").await.ok();
+    cluster.client().await.describe().await.unwrap();
 
     // Another cluster is neither told nor taken for the snapshot's.
     let other = Cluster::start(1);
@@ -110,11 +110,19 @@ async fn a_backup_of_snapshots_has_every_later_erasure_of_their_running_cluster_
     let taken = other.run(&format!("backup --to {0}/first {0}/snapshot", place.path().display())).await.ok();
     assert!(taken.contains("could not be told"), "{taken}");
     other.run("cluster erase").await.ok();
+    assert_eq!(cluster.description().await.backed_up_at, 0);
 
     // The nodes' addresses are in the snapshot.
-    let taken = back_up(&place.path().join("second"), &[snapshot]).await.ok();
-    assert!(!taken.contains("could not be told"), "{taken}");
+    let (snapshots, second) = ([snapshot], place.path().join("second"));
+    // A busy machine can make the cluster miss the command's short deadline.
+    let is_told = async || !back_up(&second, &snapshots).await.ok().contains("could not be told");
+    until("the cluster has been told", is_told).await;
     cluster.run("cluster erase").await.failed(1, "--archive");
+
+    cluster.run("cluster erase --ignore-backups").await.ok();
+    let is_refused = async || back_up(&second, &snapshots).await.stderr.contains("--unerase");
+    until("a snapshot from before an erasure is refused", is_refused).await;
+    run(runnel("backup --unerase --to").arg(&second).args(&snapshots)).await.ok();
 }
 
 #[tokio::test(flavor = "multi_thread")]
