@@ -15,7 +15,16 @@ Deleted channels that returned as `DAMAGED` ([3760](3760-a-held-message-that-lie
 
 Only exports can read those files, through their own view of the index, so no other reader can take their state for damage. The scan visits them too, so the transfer stays sequential.
 
-COST
+**Cost.** A transfer that is slower than `history` is longer, since it now sends what used to age out meanwhile. A node returned over links of 4 MB/s from each sender, to 200 MB that stays and up to 5 MB/s with a `history` of 20 s.
+These are two runs each, the release build of `8c71d176` beside a development build, on four cores of a busy machine, with under 0.1% of steal:
+
+| | Before | After |
+|---|---|---|
+| 12 shards: a sender's largest folder, MiB | 609, 608 | 718, 757 |
+| Sent, MiB; until all were copied, s | 194, 198; 27, 29 | 289, 290; 41, 41 |
+| 96 shards, of which some had not been copied after 200 s: the largest folder | 1,213, 1,246 | 1,263, 1,270 |
+
+A transfer that is quicker than `history` costs what it did. To go on passing over what dies by age alone would save that time, but would keep the false reports of 3970, and needs a second rule in the scan and in the export.
 
 **Still open.** The files go when the disk is short of room, since no send may be refused for them, and at the end of a pass of erasure, which also zeroes dead messages in place. The export then leaves messages out as before.
 On such a disk there are only three choices: keep the bytes, leave them out, or never end the transfer. `a_copy_from_a_disk_that_is_short_of_room_has_every_message_that_its_records_hold` is expected to fail.

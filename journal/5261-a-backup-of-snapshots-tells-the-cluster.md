@@ -4,8 +4,10 @@
 
 **What 4932 overlooked.** It rejected a backup that must reach the cluster, since backups of folders are meant for one that can't run. But snapshots are taken of *running* nodes, and each has its members' addresses. The backup can try without having to succeed.
 
-**Fix.** Before it copies anything, a backup of folders whose description has no note of a backup asks the nodes at `--servers`, or else the folders' members. If one of that very cluster answers, it sets the note, as an online backup does.
-A cluster that refuses connections costs no time, and a silent one 3 s. Once the snapshots have the note, nothing is asked. The backup succeeds either way, and says if it could not tell.
+**Fix.** Before it copies anything, a backup of folders asks the nodes at `--servers`, or else the folders' members. If one of that very cluster answers, it sets the note, as an online backup does.
+A cluster that refuses connections costs no time, and a silent one 3 s. The backup then goes on, and says that it could not tell.
+
+**Snapshots from before an erasure.** An independent test found that the first form took those without a word, as `a-first-backup-of-older-snapshots-revives-the-erased`. The cluster's answer has the time of its last erasure, so such a backup is now refused without `--unerase`.
 
 **Cost.** A first backup that then fails has still made `cluster erase` ask for an archive.
 
@@ -27,4 +29,4 @@ One of the three commands must therefore refuse a harmless use, on every such oc
 
 Nodes of `38686322` ignore the mark, and nothing else in a stopped folder may be changed. An independent test showed that as `earlier-nodes-pass-over-a-backup-s-marks`. The command's answer now says that the folders must serve under this release.
 
-**Tests.** `a_backup_of_snapshots_has_every_later_erasure_of_their_running_cluster_ask_for_the_archive`. That case and `an-erase-passes-over-backups-of-snapshots` are expected to fail.
+**Tests.** `a_backup_of_snapshots_has_every_later_erasure_of_their_running_cluster_ask_for_the_archive`. The case of `38686322` and `an-erase-passes-over-backups-of-snapshots` are expected to fail.

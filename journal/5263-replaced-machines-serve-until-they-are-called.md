@@ -17,3 +17,4 @@ Nothing closes that window. Machines that were only cut off are serving already 
 A client that has the new cluster's id is refused by those machines at once, and the manual asks for that.
 
 **Rebuilt disks forget the addresses,** with `MODE=disks`. They are in the restored folders' `identity`. To pass them on needs a field in the description, and so a new format. This is open too, and begins only when every restored disk has been replaced.
+A second restore from another archive forgets them for the same reason, as another independent test has shown in `a-second-restore-from-another-archive-forgets-the-first-machines`.

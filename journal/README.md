@@ -475,3 +475,6 @@ When you add an entry, add one line for it to the list where it belongs.
 - [5312](5312-a-watch-takes-its-place-with-one-inspect.md) A watch takes its place with one inspect, and holds up no write.
 - [5260](5260-a-copy-is-its-whole-checkpoint.md) A copy is its whole checkpoint: reclaiming goes on beside an export, and only the files' removal waits.
 - [5261](5261-a-backup-of-snapshots-tells-the-cluster.md) A backup of snapshots tells the running cluster, and no design covers one that can't.
+- [5267](5267-a-very-slow-log-waits-for-answers.md) A very slow log waits for the answers to what it has confirmed, which saves a failover one or two syncs.
+- [5268](5268-two-waits-that-stay.md) The wait beside a full disk is narrowed, and a fix for a missed split loses a message.
+- [5270](5270-four-costs-of-the-store.md) What smaller blocks would cost, and three other costs of the store that stay.

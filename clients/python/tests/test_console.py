@@ -414,14 +414,17 @@ async def test_the_buttons_offer_and_claim_only_what_they_do(page: Page, small: 
 async def test_a_node_that_awaits_its_founding_says_so(page: Page, tmp_path: Path) -> None:
     address, http = (f"127.0.0.1:{port}" for port in free_ports(2))
     command = [PROGRAM, "serve", "--data", str(tmp_path), "--listen", address, "--http", http]
+
+    async def listening() -> None:
+        while True:
+            with contextlib.suppress(Error):
+                await page.request.get(f"http://{http}/healthz")
+                return
+            await asyncio.sleep(0.1)
+
     with subprocess.Popen(command) as node:
         try:
-            async with asyncio.timeout(PATIENCE):
-                while True:
-                    with contextlib.suppress(Error):
-                        await page.request.get(f"http://{http}/healthz")
-                        break
-                    await asyncio.sleep(0.1)
+            await asyncio.wait_for(listening(), PATIENCE)
             await page.goto(f"http://{http}")
             await expect(page.locator("#stale")).to_contain_text("runnel cluster init")
         finally:
