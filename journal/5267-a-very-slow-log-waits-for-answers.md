@@ -18,7 +18,14 @@ From the leader's death to a delivery, in the simulator's time, with one slow fo
 | 3 s | 18.8 to 21.1 | 13.2 to 15.4 |
 | 4 s | 25.1 to 28.1 | 17.6 to 20.6 |
 
-SPLIT
+It also widens the margin of a split beside syncs of 490 ms ([3764](3764-a-split-waits-for-slow-disks.md)). These are the longest sends of `a-split-on-slow-disks-stops-a-half`, in three rounds on real nodes, with the release build of `8c71d176`
+and a development build side by side on a busy machine. Steal was not recorded. A split that meets a merge of the index has not been tried.
+
+| The three splits are ordered | Before, s | After |
+|---|---|---|
+| At once | 8.8, 9.2, 9.2 | 7.0, 7.0, 7.0 |
+| 2 s apart | 8.8, 8.7, 8.7 | 7.0, 7.0, 7.0 |
+| 4 s apart | 8.2, 9.2, 8.7 | 8.0, 7.5, 7.5 |
 
 ## A needless handover that it uncovered
 
