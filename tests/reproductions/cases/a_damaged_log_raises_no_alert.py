@@ -14,10 +14,15 @@ from verdict import judge, require
 cluster = Cluster(3, shards=2, env=lambda node: {"RUNNEL_HTTP": f"{ip(node)}:{HTTP_PORT}"})
 cluster.cli("send", "chat", "first", check=True)
 time.sleep(12)
-for body in ("a-canary", "last"):
+for body in ("a-canary", "the-last-one"):
     cluster.cli("send", "chat", body, check=True)
     # Two other nodes can acknowledge it, and damage to node 1's last write would pass for a torn one.
-    require(cluster.comes_to_rest(), "Node 1 has not caught up.")
+    # A wait for rest could outlast the 10 s after which a checkpoint takes the message out of the recent log.
+    logs, end = Path(cluster.data(1), "log"), time.time() + 4
+    while not any(body.encode() in it.read_bytes() for it in logs.glob("*.log")):
+        require(time.time() < end, "Node 1 has not got the message.")
+        time.sleep(0.05)
+    time.sleep(0.5)
 cluster.kill(1)
 if os.environ.get("CONTROL"):
     shutil.rmtree(f"{cluster.data(1)}/index")
