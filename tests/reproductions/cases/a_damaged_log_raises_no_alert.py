@@ -13,11 +13,21 @@ from verdict import judge, require
 
 cluster = Cluster(3, shards=2, env=lambda node: {"RUNNEL_HTTP": f"{ip(node)}:{HTTP_PORT}"})
 cluster.cli("send", "chat", "first", check=True)
-time.sleep(12)
+
+
+def metrics(prefix: str) -> list[float]:
+    lines = sh(f"curl -s http://{ip(1)}:{HTTP_PORT}/metrics", check=False).splitlines()
+    return [float(it.split()[1]) for it in lines if it.startswith(prefix)]
+
+
+# The next checkpoint would take the messages out of the recent log, so they are sent just after one.
+before, end = metrics("runnel_checkpoints_total"), time.time() + 40
+while metrics("runnel_checkpoints_total") == before:
+    require(time.time() < end, "Node 1 has taken no checkpoint.")
+    time.sleep(0.1)
 for body in ("a-canary", "the-last-one"):
     cluster.cli("send", "chat", body, check=True)
     # Two other nodes can acknowledge it, and damage to node 1's last write would pass for a torn one.
-    # A wait for rest could outlast the 10 s after which a checkpoint takes the message out of the recent log.
     logs, end = Path(cluster.data(1), "log"), time.time() + 4
     while not any(body.encode() in it.read_bytes() for it in logs.glob("*.log")):
         require(time.time() < end, "Node 1 has not got the message.")
@@ -32,8 +42,7 @@ else:
 cluster.start(1)
 highest, end = 0.0, time.time() + 15
 while time.time() < end:
-    lines = sh(f"curl -s http://{ip(1)}:{HTTP_PORT}/metrics", check=False).splitlines()
-    highest = max([highest, *(float(it.split()[1]) for it in lines if it.startswith("runnel_damaged_"))])
+    highest = max([highest, *metrics("runnel_damaged_")])
     time.sleep(0.1)
 require(
     "this disk can't be trusted" in cluster.log(1, 99) and cluster.comes_to_rest(),
