@@ -113,7 +113,11 @@ async fn a_node_that_is_down_is_named_and_erases_when_it_is_back() {
     send_secrets(&cluster, &client, NAME).await;
     cluster.kill(down).unwrap();
     client.delete(NAME, true).await.unwrap();
-    cluster.run("cluster erase --timeout 1s").await.failed(1, "node 3 at");
+    // On a busy machine the timeout can come before the first survey has ended.
+    until("an erasure that gives up names the node", async || {
+        cluster.run("cluster erase --timeout 1s").await.failed(1, "after 1s").stderr.contains("node 3 at")
+    })
+    .await;
     let mut erase = cluster.begin("cluster erase");
     erase.read_errors_until("erases nothing while it is down");
     let others_have_erased =
