@@ -27,6 +27,7 @@ timers! {
     DiskFull,
     Lease,
     DeferredCalls,
+    WaitingRoom,
     HeldBack,
     Resumptions,
     Follows,
