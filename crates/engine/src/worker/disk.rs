@@ -77,7 +77,7 @@ impl Worker {
                 }
             }
             Done::Read(job, result) => {
-                let (shard, _) = finish(cx.local, job);
+                let (shard, _) = finish(cx.local, job, now);
                 let Some(replica) = shards.touch(shard) else { return };
                 let missing = result.as_ref().err().copied();
                 let stranded =
@@ -105,7 +105,7 @@ impl Worker {
                 self.read_fetched(id, result, view, now)
             }
             Done::Packed(job, packed) => {
-                let (shard, _) = finish(cx.local, job);
+                let (shard, _) = finish(cx.local, job, now);
                 cx.local.counters.cold_failures += u64::from(packed.is_none());
                 if let Some(mut leading) = shards.touch(shard).and_then(|replica| replica.leading(&mut cx)) {
                     leading.packed(job, packed);
@@ -117,21 +117,21 @@ impl Worker {
                 }
             }
             Done::Repaired(job, result) => {
-                let (shard, _) = finish(cx.local, job);
+                let (shard, _) = finish(cx.local, job, now);
                 if let Some(replica) = shards.touch(shard) {
                     replica.repair_job_done(job, result, &mut cx);
                 }
                 self.review_unrepaired_reads(view, now);
             }
             Done::Copies(job, copies) => {
-                if let (shard, Purpose::Copies(request)) = finish(cx.local, job)
+                if let (shard, Purpose::Copies(request)) = finish(cx.local, job, now)
                     && let Some(replica) = shards.touch(shard)
                 {
                     replica.give_copies(request, copies, &mut cx);
                 }
             }
             Done::Measured(job, extent) => {
-                let (shard, _) = finish(cx.local, job);
+                let (shard, _) = finish(cx.local, job, now);
                 if let Some(mut leading) = shards.touch(shard).and_then(|replica| replica.leading(&mut cx)) {
                     leading.measured(job, extent);
                 }
@@ -149,27 +149,29 @@ impl Worker {
                 if cx.local.jobs.is_suspended(job) {
                     cx.local.resume_read(job);
                 }
-                let (shard, _) = finish(cx.local, job);
+                let (shard, _) = finish(cx.local, job, now);
                 cx.local.counters.cancelled_reads += 1;
                 if let Some(mut leading) = shards.touch(shard).and_then(|replica| replica.leading(&mut cx)) {
                     leading.read_skipped(job);
                 }
             }
             Done::Listed(job, records) => {
-                let (shard, _) = finish(cx.local, job);
+                let (shard, _) = finish(cx.local, job, now);
                 if let Some(mut leading) = shards.touch(shard).and_then(|replica| replica.leading(&mut cx)) {
                     leading.list_done(job, &records);
                 }
             }
             Done::Entries(job, result) => {
-                if let (shard, Purpose::Follower(fetch)) = finish(cx.local, job)
+                if let (shard, Purpose::Follower(fetch)) = finish(cx.local, job, now)
                     && let Some(replica) = shards.touch(shard)
                 {
                     replica.fetched(fetch, result, &mut cx);
                 }
             }
             Done::Exported(job, data) => {
-                if let (shard, Purpose::Export { to, transfer, number, reminder }) = finish(cx.local, job) {
+                if let (shard, Purpose::Export { to, transfer, number, reminder }) =
+                    finish(cx.local, job, now)
+                {
                     cx.send(
                         to,
                         Kind::Chunk(Chunk {
@@ -183,12 +185,12 @@ impl Worker {
                 }
             }
             Done::BackupPage(job, page) => {
-                if let (_, Purpose::Backup(connection)) = finish(cx.local, job) {
+                if let (_, Purpose::Backup(connection)) = finish(cx.local, job, now) {
                     cx.local.clients.send(connection, event::Kind::BackupPage(page.unwrap_or_default()));
                 }
             }
             Done::Imported(job, result) => {
-                let (shard, _) = finish(cx.local, job);
+                let (shard, _) = finish(cx.local, job, now);
                 if let Some(replica) = shards.touch(shard) {
                     replica.imported(job, result, &mut cx);
                 }
@@ -197,10 +199,10 @@ impl Worker {
     }
 }
 
-fn finish(local: &mut Local, job: JobId) -> (ShardId, Purpose) {
+fn finish(local: &mut Local, job: JobId, now: Instant) -> (ShardId, Purpose) {
     let (shard, purpose) = local.jobs.finish(job);
     if let Purpose::Client { connection, kind } = purpose {
-        local.clients.read_finished(connection, kind);
+        local.clients.read_ended(connection, kind, now);
     }
     (shard, purpose)
 }

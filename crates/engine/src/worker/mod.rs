@@ -306,7 +306,7 @@ impl Worker {
             };
             match (replica.and_then(|replica| replica.leading(&mut cx)), turn) {
                 (Some(mut leading), Turn::Hold(hold)) => leading.serve_hold(connection, hold),
-                (Some(mut leading), Turn::Page) => leading.serve_page(connection),
+                (Some(mut leading), Turn::Page { number }) => leading.serve_page(connection, number),
                 (Some(mut leading), Turn::Follow { number }) => leading.serve_follow(connection, number),
                 (None, _) => {}
             }

@@ -28,8 +28,9 @@ use runnel_proto::{Code, Error, ShardId, frame};
 use super::buffers::SpareBuffers;
 use super::connection::SharedConnection;
 use super::pins::{Pinner, Pins};
+use super::read_slots::{Claim, ReadKind, Slots};
 use super::relay::Relay;
-use super::{Lane, Pin, Shared};
+use super::{Deadline, Lane, Pin, Shared};
 use crate::audit::Act;
 use crate::prefetch::{prefetch_line, prefetch_room};
 use crate::state::HoldId;
@@ -63,45 +64,13 @@ const LATELY: Duration = Duration::from_secs(6);
 #[derive(Clone, Copy, Debug)]
 pub enum Turn {
     Hold(HoldId),
-    /// The oldest of the connection's `read` and `list` calls in the shard.
-    Page,
+    /// A `read` or a `list`.
+    Page {
+        number: u32,
+    },
     Follow {
         number: u32,
     },
-}
-
-/// What a read from disk is for. A connection has some slots for each kind.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum ReadKind {
-    /// A hold, a lease or a follow that tails a channel, if it is nearly caught up.
-    Near,
-    /// Any other follow that is near the channel's end, or asks for little. An HTTP server makes all its callers' follows on one connection.
-    ShortPage,
-    /// A `read`, a `list`, or a follow that loads what a channel has.
-    Page,
-    /// A hold, or a follow that tails a channel, if it is far behind.
-    Backlog,
-}
-
-impl ReadKind {
-    const ALL: [ReadKind; 4] = [ReadKind::Near, ReadKind::ShortPage, ReadKind::Page, ReadKind::Backlog];
-
-    /// Whether a caller waits for all of it. The others take their messages in slices of any size.
-    pub fn is_page(self) -> bool {
-        matches!(self, ReadKind::ShortPage | ReadKind::Page)
-    }
-
-    /// How many such reads one connection may have under way.
-    fn slots(self) -> u32 {
-        if self.is_page() { 4 } else { 16 }
-    }
-}
-
-/// A connection's reads of one kind.
-#[derive(Default)]
-struct Slots {
-    taken: u32,
-    waiting: VecDeque<(ShardId, Turn)>,
 }
 
 /// What waits for the verdict on an access token.
@@ -141,7 +110,7 @@ pub struct Connection {
     out: frame::Writer,
     ready: VecDeque<(ShardId, Turn)>,
     /// For each [`ReadKind`].
-    slots: [Slots; 4],
+    slots: [Slots; ReadKind::ALL.len()],
     /// Holds whose pause has ended, and that wait to enter `ready`.
     resumed: VecDeque<(ShardId, HoldId)>,
 
@@ -160,8 +129,8 @@ impl Connection {
         self.shared.holds.get() + self.shared.follows.get() + self.shared.waiting_pages.get()
     }
 
-    fn turn_queues(&self) -> impl Iterator<Item = &VecDeque<(ShardId, Turn)>> {
-        self.slots.iter().map(|slots| &slots.waiting).chain([&self.ready])
+    fn turns(&self) -> usize {
+        self.ready.len() + self.slots.iter().map(|slots| slots.waiting.len()).sum::<usize>()
     }
 
     fn has_free_slot(&self, kind: ReadKind) -> bool {
@@ -173,13 +142,15 @@ impl Connection {
         let may_go =
             |&kind: &ReadKind| self.has_free_slot(kind) && !self.slots[kind as usize].waiting.is_empty();
         match ReadKind::ALL.into_iter().find(may_go) {
-            Some(kind) => self.slots[kind as usize].waiting.pop_front(),
+            Some(kind) => {
+                self.slots[kind as usize].waiting.pop_front().map(|(shard, (turn, _))| (shard, turn))
+            }
             None => self.ready.pop_front(),
         }
     }
 
     fn has_too_many_turns(&self) -> bool {
-        let turns: usize = self.turn_queues().map(VecDeque::len).sum();
+        let turns = self.turns();
         turns > MAX_STALE_TURNS && turns > 2 * self.turn_users() + MAX_STALE_TURNS
     }
 }
@@ -460,7 +431,8 @@ impl Clients {
     /// The memory of a connection's ready set, beyond what its holds, follows and pages account for.
     pub fn stale_bytes(&self, id: ConnectionId) -> usize {
         let Some(connection) = self.all.get(&id) else { return 0 };
-        let turns: usize = connection.turn_queues().map(VecDeque::capacity).sum();
+        let for_slots: usize = connection.slots.iter().map(|slots| slots.waiting.capacity()).sum();
+        let turns = connection.ready.capacity() + for_slots;
         turns.saturating_sub(2 * (connection.turn_users() + MODEST)) * size_of::<(ShardId, Turn)>()
     }
 
@@ -471,20 +443,23 @@ impl Clients {
             let why = "the connection goes on asking, and does not read its answers";
             return self.dismiss(id, Error::new(Code::Overloaded, why));
         }
-        self.update(id, |connection| match turn {
-            Turn::Hold(_) | Turn::Follow { .. } => connection.ready.push_back((shard, turn)),
-            Turn::Page => connection.slots[ReadKind::Page as usize].waiting.push_back((shard, turn)),
-        });
+        self.update(id, |connection| connection.ready.push_back((shard, turn)));
     }
 
-    /// Whether a turn that is being served may begin a read. If not, it is served again once a slot is free.
-    pub fn claims_slot(&mut self, id: ConnectionId, kind: ReadKind, shard: ShardId, turn: Turn) -> bool {
+    /// Whether a turn that is being served may begin a read.
+    pub fn claim_slot(
+        &mut self,
+        id: ConnectionId,
+        kind: ReadKind,
+        (shard, turn): (ShardId, Turn),
+        deadline: Deadline,
+        now: Instant,
+    ) -> Claim {
         let connection = self.all.get_mut(&id).expect("it is having its turn");
-        let is_free = connection.has_free_slot(kind);
-        if !is_free {
-            connection.slots[kind as usize].waiting.push_back((shard, turn));
+        match connection.has_free_slot(kind) {
+            true => Claim::Granted,
+            false => connection.slots[kind as usize].wait(shard, turn, deadline, now),
         }
-        is_free
     }
 
     /// Whether this iteration of the engine may answer more large reads and follows from memory.
@@ -594,10 +569,16 @@ impl Clients {
         self.update(id, |connection| connection.slots[kind as usize].taken -= 1);
     }
 
+    /// The same for a read that has had its result.
+    pub fn read_ended(&mut self, id: ConnectionId, kind: ReadKind, now: Instant) {
+        self.read_finished(id, kind);
+        self.update(id, |it| it.slots[kind as usize].note_end(&mut it.ready, now));
+    }
+
     fn update(&mut self, id: ConnectionId, change: impl FnOnce(&mut Connection)) {
         if let Some(connection) = self.all.get_mut(&id) {
             change(connection);
-            let is_waiting = connection.turn_queues().any(|turns| !turns.is_empty());
+            let is_waiting = connection.turns() != 0;
             if is_waiting && !std::mem::replace(&mut connection.listed, true) {
                 self.to_serve.push_back(id);
             }
@@ -627,11 +608,11 @@ impl Clients {
                 }
                 None => {
                     connection.listed = false;
-                    let waiting = connection.slots.iter_mut().map(|slots| &mut slots.waiting);
-                    for turns in waiting.chain([&mut connection.ready]) {
-                        if turns.is_empty() {
-                            turns.shrink_to(MODEST);
-                        }
+                    for slots in connection.slots.iter_mut().filter(|slots| slots.waiting.is_empty()) {
+                        slots.waiting.shrink_to(MODEST);
+                    }
+                    if connection.ready.is_empty() {
+                        connection.ready.shrink_to(MODEST);
                     }
                 }
             }
@@ -735,13 +716,13 @@ mod tests {
                 clients.enqueue(
                     id,
                     ShardId(1),
-                    if number % 2 == 0 { Turn::Follow { number } } else { Turn::Page },
+                    if number % 2 == 0 { Turn::Follow { number } } else { Turn::Page { number } },
                 );
             }
             clients.count_follows(ids[1], -1);
         }
         assert_eq!(ids.map(|id| clients.all[&id].closing), [false, true]);
-        assert!(clients.all[&ids[1]].ready.len() < MAX_STALE_TURNS);
+        assert!(clients.all[&ids[1]].turns() < 2 * MAX_STALE_TURNS);
     }
 
     #[test]
@@ -764,7 +745,7 @@ mod tests {
             let kind = if clients.has_room(id) { large.clone() } else { event::Kind::Pong(Empty {}) };
             clients.send(id, kind);
         }
-        clients.enqueue(last, ShardId(1), Turn::Page);
+        clients.enqueue(last, ShardId(1), Turn::Page { number: 0 });
         assert!(clients.next_turn().is_none() && clients.may_have_turns());
         let bytes: usize = std::iter::from_fn(|| clients.poll()).map(|(_, bytes, _)| bytes.len()).sum();
         assert!(bytes < ALL_TURN_BYTES + (2 << 20));
@@ -781,9 +762,11 @@ mod tests {
                 let (kind, number) = match turn {
                     Turn::Hold(HoldId(number @ ..100)) => (ReadKind::Backlog, number),
                     Turn::Hold(HoldId(number)) => (ReadKind::Near, number),
-                    _ => (ReadKind::Page, 0),
+                    _ => (ReadKind::LongPage, 0),
                 };
-                if clients.claims_slot(id, kind, shard, turn) {
+                if clients.claim_slot(id, kind, (shard, turn), Deadline::NONE, Instant::ZERO)
+                    == Claim::Granted
+                {
                     clients.read_started(id, kind);
                     started.push((kind, number));
                 }
@@ -792,8 +775,8 @@ mod tests {
         };
         (0..100).for_each(|number| clients.enqueue(id, ShardId(1), Turn::Hold(HoldId(number))));
         assert_eq!(start_reads(&mut clients).len(), 16);
-        (0..100).for_each(|_| clients.enqueue(id, ShardId(1), Turn::Page));
-        assert_eq!(start_reads(&mut clients), [(ReadKind::Page, 0); 4]);
+        (0..100).for_each(|_| clients.enqueue(id, ShardId(1), Turn::Page { number: 0 }));
+        assert_eq!(start_reads(&mut clients), [(ReadKind::LongPage, 0); 4]);
         for number in [0, 100] {
             clients.enqueue(id, ShardId(1), Turn::Hold(HoldId(number)));
         }
@@ -804,7 +787,7 @@ mod tests {
     #[test]
     fn one_iteration_serves_only_so_much_from_memory() {
         let mut clients = connected([ALICE]);
-        clients.enqueue(ConnectionId(0), ShardId(1), Turn::Page);
+        clients.enqueue(ConnectionId(0), ShardId(1), Turn::Page { number: 0 });
         clients.count_copied_for_hold(MAX_COPIED_BYTES as u32);
         assert!(clients.next_turn().is_none() && clients.may_have_turns());
         assert!(clients.poll().is_none() && clients.next_turn().is_some());
@@ -820,7 +803,7 @@ mod tests {
         assert_eq!(first.all[&id].shared.holds.get(), 7);
 
         assert_eq!(first.set_backlog(id, 1 << 20).count(), 0);
-        third.enqueue(id, ShardId(1), Turn::Page);
+        third.enqueue(id, ShardId(1), Turn::Page { number: 0 });
         assert!(third.next_turn().is_none() && !third.may_have_turns());
         assert_eq!(Vec::from_iter(first.set_backlog(id, 0)), [2]);
         third.serve_again(id);

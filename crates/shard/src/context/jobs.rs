@@ -328,7 +328,7 @@ mod tests {
     /// When the disk counts as stalled, if it finishes `per_tick` of 10,000 queued reads at each tick but never the first.
     fn stalled_after(per_tick: usize) -> Duration {
         let mut jobs = Jobs::default();
-        let purpose = Purpose::Client { connection: ConnectionId(1), kind: ReadKind::Page };
+        let purpose = Purpose::Client { connection: ConnectionId(1), kind: ReadKind::LongPage };
         let ids = Vec::from_iter((0..10_000).map(|_| jobs.expect(ShardId(1), purpose)));
         let (mut queue, mut now) = (ids.into_iter().skip(1), Instant::ZERO);
         while !Jobs::has_stalled_read(&mut [&mut jobs], now) {

@@ -26,6 +26,7 @@ mod probes;
 mod pulls;
 mod quotas;
 mod read_pace;
+mod read_slots;
 mod relay;
 mod room;
 mod shared;
@@ -35,7 +36,7 @@ mod view;
 use runnel_proto::wire::event;
 use runnel_proto::{Error, NodeId};
 
-pub use clients::{Clients, Connection, ReadKind, Turn, Verifying};
+pub use clients::{Clients, Connection, Turn, Verifying};
 pub use connection::MAX_WORKERS;
 #[cfg(test)]
 pub use fixture::Fixture;
@@ -52,6 +53,7 @@ pub use probes::RELAY_TIMEOUT;
 pub use pulls::{LastChunk, PullState, Pulls};
 pub use quotas::Quotas;
 pub use read_pace::{Deadline, ReadPace};
+pub use read_slots::{Claim, ReadKind};
 pub use relay::Relay;
 pub use room::DiskRoom;
 pub use shared::Shared;

@@ -25,6 +25,8 @@ pub struct Deadline {
 }
 
 impl Deadline {
+    pub const NONE: Deadline = Deadline { asked_at: Instant::ZERO, timeout: 0 };
+
     pub fn new(asked_at: Instant, timeout: u32) -> Deadline {
         Deadline { asked_at, timeout }
     }
@@ -91,8 +93,16 @@ impl ReadPace {
     /// Whether a read would probably end after its caller has gone. In a long queue every read would otherwise begin
     /// just before its deadline, and the disk would finish none. A read may always begin in the first half of its time.
     pub fn is_too_late(&self, deadline: Deadline, is_small: bool, now: Instant) -> bool {
+        self.latest_start(deadline, is_small, now).is_within(Duration::ZERO, now)
+    }
+
+    /// From when on that is so.
+    pub fn latest_start(&self, deadline: Deadline, is_small: bool, now: Instant) -> Deadline {
         let needed = SLACK + if is_small { Duration::ZERO } else { self.page_time(now) * 3 / 2 };
-        deadline.is_within(needed.min(deadline.timeout() / 2), now)
+        Deadline {
+            timeout: deadline.timeout - needed.min(deadline.timeout() / 2).as_millis() as u32,
+            ..deadline
+        }
     }
 }
 

@@ -12,6 +12,7 @@ use super::delivery::holders::Holders;
 use super::delivery::pages::answer_listing;
 use super::delivery::{not_held, too_late};
 use super::leading::{Leading, Parts};
+use crate::context::Claim;
 use crate::state::HoldId;
 
 /// A client whose messages are damaged.
@@ -64,10 +65,14 @@ impl Leading<'_> {
                         let is_connected = self.cx.local.clients.all.contains_key(&reply_to.connection);
                         answer::Kind::Refused(match (asked.start, slot.filter(|_| is_connected)) {
                             (Some(wire::read::Start::From(_)), _) => Code::NotHeld.into(),
-                            (_, Some(slot)) => {
-                                super::delivery::pages::begin_read(reply_to, slot, asked, &mut self.cx)
-                                    .err()?
-                            }
+                            (_, Some(slot)) => super::delivery::pages::begin_read(
+                                reply_to,
+                                slot,
+                                asked,
+                                |_, _| Claim::Granted,
+                                &mut self.cx,
+                            )
+                            .err()?,
                             (_, None) => Error::new(
                                 Code::Overloaded,
                                 "the channel's history changed during the read; try again",

@@ -174,8 +174,8 @@ impl Leading<'_> {
     }
 
     /// The turn of a `read` or `list` has come in its connection's ready set.
-    pub fn serve_page(&mut self, connection: ConnectionId) {
-        self.parts.pages.serve(connection, &mut self.cx);
+    pub fn serve_page(&mut self, connection: ConnectionId, number: u32) {
+        self.parts.pages.serve(connection, number, &mut self.cx);
     }
 
     /// A pool's member declines an offer, or leaves.

@@ -172,6 +172,56 @@ fn a_connection_s_long_pages_keep_no_short_follow_from_the_disk() {
     assert_eq!(are_small, [false, false, false, false, true]);
 }
 
+/// Reads at most `limit` messages of `chat`, as the call with a number that is so far beyond [`NUMBER`].
+fn ask_for(node: &mut Node, beyond: u64, limit: u32, timeout: u32) {
+    let kind = Some(Kind::Read(wire::Read { limit, ..Default::default() }));
+    let call = Call {
+        shard: SHARD,
+        number: NUMBER + beyond,
+        channel: "chat".into(),
+        timeout,
+        kind,
+        ..Call::default()
+    };
+    node.request(READER, request::Kind::Call(call));
+}
+
+#[test]
+fn a_connection_s_listings_and_longer_reads_keep_no_shorter_read_from_the_disk() {
+    let mut node = node();
+    node.queued_reads = Some(Vec::new());
+    (0..20).for_each(|_| _ = node.call(READER, "", "", Kind::List(wire::List::default())));
+    (0..20).for_each(|beyond| ask_for(&mut node, beyond, 100, 0));
+    ask_for(&mut node, 20, 1, 0);
+    node.run(10);
+    assert_eq!(node.queued_reads.as_ref().unwrap().len(), 4 + 4 + 1);
+}
+
+#[test]
+fn reads_beyond_what_the_disk_can_do_in_time_are_refused_at_once() {
+    let (mut node, mut asked_at, mut waits, mut served) = (node(), Vec::new(), Vec::new(), 0);
+    // The disk does eight in a second, and is asked for twenty.
+    for turn in 0..3_000 {
+        if turn % 5 == 0 {
+            ask_for(&mut node, asked_at.len() as u64, 50, 5_000);
+            asked_at.push(turn);
+        }
+        for event in node.run(1) {
+            let event::Kind::Answer(Answer { number, kind, .. }) = event else { continue };
+            match (asked_at[(number - NUMBER) as usize], kind) {
+                (..1_000, _) => {}
+                (at, Some(answer::Kind::Refused(_))) => waits.push(turn - at),
+                _ => served += 1,
+            }
+        }
+    }
+    let late = waits.iter().filter(|&&turns| turns > 5).count();
+    assert!(
+        served > 100 && waits.len() > 200 && late < 10,
+        "{served} were served, and others refused after {waits:?}"
+    );
+}
+
 #[test]
 fn a_flood_of_large_reads_from_memory_goes_to_the_disk_s_queue_and_holds_up_no_small_one() {
     let mut node = Node::new();

@@ -28,7 +28,7 @@ use super::context::LeaderContext;
 use super::context::reads::Reading;
 use super::context::reply_to::{FollowId, ReplyTo};
 use super::context::timer_queue::Timer;
-use crate::context::{ReadKind, Turn};
+use crate::context::{Claim, Deadline, ReadKind, Turn};
 use crate::state::{HoldId, SlotId, Subject};
 
 /// A smaller answer comes from memory however much else has.
@@ -114,9 +114,15 @@ pub fn fetch(wanted: Fetch, cx: &mut LeaderContext) -> Fetched {
     }
     // A message costs at least what an empty one does, so a small budget makes a small read.
     let limit = limit.min(wanted.disk_budget.div_ceil(window_cost(&[], &[])).max(1));
-    let kind = read_kind(reader, record.last - first < Length::SMALL, u64::from(limit) <= Length::SMALL);
-    if !cx.local.clients.claims_slot(connection, kind, cx.shard, turn) {
-        return Fetched::AwaitsTurn;
+    let kind = read_kind(reader, record.last + 1 - first, limit);
+    let deadline = match reader {
+        Reader::Follow { reply_to, .. } if kind.is_page() => reply_to.deadline,
+        _ => Deadline::NONE,
+    };
+    match claim_slot(connection, kind, turn, deadline, cx) {
+        Claim::Granted => {}
+        Claim::Waits => return Fetched::AwaitsTurn,
+        Claim::TooLate => return Fetched::TooLate,
     }
     let read = Read {
         budget: wanted.disk_budget,
@@ -142,14 +148,26 @@ fn fetch_from_memory(wanted: &Fetch, cx: &mut LeaderContext) -> Option<Vec<wire:
     Some(messages)
 }
 
-fn read_kind(reader: Reader, is_near_end: bool, is_short: bool) -> ReadKind {
-    match (reader, is_near_end) {
-        (Reader::Follow { is_tailing: false, .. }, false) if is_short => ReadKind::ShortPage,
-        (Reader::Follow { is_tailing: false, is_lease: false, .. }, true) => ReadKind::ShortPage,
-        (Reader::Follow { is_tailing: false, .. }, false) => ReadKind::Page,
+fn read_kind(reader: Reader, behind: u64, limit: u32) -> ReadKind {
+    match (reader, behind <= Length::SMALL) {
+        (Reader::Follow { is_tailing: false, is_lease: true, .. }, true) => ReadKind::Near,
+        (Reader::Follow { is_tailing: false, .. }, _) => ReadKind::page(Length::of(behind.min(limit.into()))),
         (_, true) => ReadKind::Near,
         (_, false) => ReadKind::Backlog,
     }
+}
+
+fn claim_slot(
+    of: ConnectionId,
+    kind: ReadKind,
+    turn: Turn,
+    deadline: Deadline,
+    cx: &mut LeaderContext,
+) -> Claim {
+    let deadline = cx.local.read_pace.latest_start(deadline, kind == ReadKind::SmallPage, cx.now);
+    let claim = cx.local.clients.claim_slot(of, kind, (cx.shard, turn), deadline, cx.now);
+    cx.local.counters.late_reads += u64::from(claim == Claim::TooLate);
+    claim
 }
 
 /// Messages that a record holds were not on the disk.

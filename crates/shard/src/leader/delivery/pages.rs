@@ -1,6 +1,6 @@
 //! `read` and `list`, which need the disk, and so take their turns in the connection's ready set.
 
-use std::collections::VecDeque;
+use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use prost::Message;
@@ -15,9 +15,12 @@ use runnel_proto::{Code, Error, Position, wire};
 
 use super::holders::Holders;
 use super::inspect::describe_channel;
-use super::{answer_from_memory, expect_read, not_held, plan_read, sheds_read, start_read, too_late};
+use super::{
+    answer_from_memory, claim_slot, expect_read, length, not_held, plan_read, sheds_read, start_read,
+    too_late,
+};
+use crate::context::{Claim, ReadKind, Turn};
 use crate::context::{Pin, WAITING_CALL_BYTES};
-use crate::context::{ReadKind, Turn};
 use crate::leader::context::LeaderContext;
 use crate::leader::context::query::{PageCall, PageKind, page_limit};
 use crate::leader::context::reads::{Began, ErasSeen, Reading};
@@ -31,7 +34,8 @@ const MAX_WAITING: usize = 4_096;
 /// The `read` and `list` calls that wait for their turns.
 #[derive(Default)]
 pub struct Pages {
-    by_connection: Map<ConnectionId, VecDeque<PageCall>>,
+    by_connection: Map<ConnectionId, BTreeMap<u32, PageCall>>,
+    last_number: u32,
 }
 
 impl Pages {
@@ -43,9 +47,10 @@ impl Pages {
         if waiting.len() < MAX_WAITING && cx.has_room_to_pin(page.reply_to.subject, Pin::Brief, bytes) {
             page.charged = bytes as u32;
             cx.local.clients.count_pinned(page.reply_to.pinner(), bytes as isize);
-            waiting.push_back(page);
+            self.last_number = self.last_number.wrapping_add(1);
+            waiting.insert(self.last_number, page);
             cx.local.clients.count_pages(connection, 1);
-            cx.local.clients.enqueue(connection, cx.shard, Turn::Page);
+            cx.local.clients.enqueue(connection, cx.shard, Turn::Page { number: self.last_number });
         } else {
             if let Some(slot) = page.slot() {
                 cx.state.table.unpin(slot);
@@ -54,26 +59,33 @@ impl Pages {
         }
     }
 
-    /// A `read` or `list` has its turn.
-    pub fn serve(&mut self, connection: ConnectionId, cx: &mut LeaderContext) {
+    /// A `read` or `list` has its turn. It stays here if it needs the disk, and its connection has no free slot for its length.
+    pub fn serve(&mut self, connection: ConnectionId, number: u32, cx: &mut LeaderContext) {
         let Some(pages) = self.by_connection.get_mut(&connection) else { return };
-        let Some(page) = pages.pop_front() else { return };
-        // Only the calls that wait are counted, so the memory of a burst must not outlast it.
-        if pages.len() < pages.capacity() / 4 {
-            pages.shrink_to(2 * pages.len() + 4);
+        let Some(&PageCall { reply_to, ref kind, charged }) = pages.get(&number) else { return };
+        let claim = |kind, cx: &mut LeaderContext| {
+            claim_slot(connection, kind, Turn::Page { number }, reply_to.deadline, cx)
+        };
+        let claimed = match *kind {
+            PageKind::List(topic, unread_by, ref list) => {
+                let claim = claim(ReadKind::LongPage, cx);
+                if claim == Claim::Granted {
+                    begin_listing(reply_to, topic, unread_by, list.clone(), cx);
+                }
+                Ok(claim)
+            }
+            PageKind::Read(slot, read) => begin_read(reply_to, slot, read, claim, cx),
+        };
+        match claimed {
+            Ok(Claim::Waits) => return,
+            Ok(Claim::Granted) => {}
+            Ok(Claim::TooLate) => cx.refuse(connection, reply_to.number, too_late()),
+            Err(error) => cx.refuse(connection, reply_to.number, error),
         }
         cx.local.clients.count_pages(connection, -1);
-        cx.local.clients.count_pinned(page.reply_to.pinner(), -(page.charged as isize));
-        match page.kind {
-            PageKind::List(topic, unread_by, list) => {
-                begin_listing(page.reply_to, topic, unread_by, list, cx)
-            }
-            PageKind::Read(slot, read) => {
-                if let Err(error) = begin_read(page.reply_to, slot, read, cx) {
-                    cx.refuse(connection, page.reply_to.number, error);
-                }
-                cx.state.table.unpin(slot);
-            }
+        cx.local.clients.count_pinned(reply_to.pinner(), -(charged as isize));
+        if let Some(slot) = pages.remove(&number).and_then(|page| page.slot()) {
+            cx.state.table.unpin(slot);
         }
     }
 
@@ -81,10 +93,10 @@ impl Pages {
     pub fn end_all_of(&mut self, connection: ConnectionId, cx: &mut LeaderContext) {
         let pages = self.by_connection.remove(&connection).unwrap_or_default();
         cx.local.clients.count_pages(connection, -(pages.len() as isize));
-        for page in &pages {
+        for page in pages.values() {
             cx.local.clients.count_pinned(page.reply_to.pinner(), -(page.charged as isize));
         }
-        for slot in pages.iter().filter_map(PageCall::slot) {
+        for slot in pages.values().filter_map(PageCall::slot) {
             cx.state.table.unpin(slot);
         }
     }
@@ -108,12 +120,14 @@ pub fn awaits_roll_call(page: &PageCall, cx: &LeaderContext) -> bool {
         && EarlyDates::earliest_date(&cx.state.summary.leap_dates, time) < time
 }
 
+/// Answers a `read`, or starts it at the disk if `claim` gives it a slot.
 pub fn begin_read(
     reply_to: ReplyTo,
     slot: SlotId,
     read: wire::Read,
+    claim: impl FnOnce(ReadKind, &mut LeaderContext) -> Claim,
     cx: &mut LeaderContext,
-) -> Result<(), Error> {
+) -> Result<Claim, Error> {
     let record = cx.state.record(slot);
     if !record.exists() {
         return Err(Code::NoSuchChannel.into());
@@ -163,12 +177,16 @@ pub fn begin_read(
                 generation,
             }),
         );
-        return Ok(());
+        return Ok(Claim::Granted);
     }
     let job = storage::Read {
         may_end_early: read.may_end_early,
         ..plan_read(slot, &record, first.seq, limit, since, cx)
     };
+    let kind = ReadKind::page(length(&job));
+    if let claim @ (Claim::Waits | Claim::TooLate) = claim(kind, cx) {
+        return Ok(claim);
+    }
     if sheds_read(reply_to, &job, cx) {
         return Err(too_late());
     }
@@ -182,8 +200,8 @@ pub fn begin_read(
         asked: read,
         generation,
     };
-    start_read(reply_to.connection, ReadKind::Page, reading, job, cx);
-    Ok(())
+    start_read(reply_to.connection, kind, reading, job, cx);
+    Ok(Claim::Granted)
 }
 
 fn begin_listing(
@@ -200,7 +218,7 @@ fn begin_listing(
     let unsaved = UnsavedPage::copy(&job, cx.reads.room_for_listing(), cx);
     let id = expect_read(
         reply_to.connection,
-        ReadKind::Page,
+        ReadKind::LongPage,
         Reading::Names {
             reply_to,
             topic,

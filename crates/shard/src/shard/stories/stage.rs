@@ -84,7 +84,7 @@ impl Replica {
             self.lead(|mut leading| match turn {
                 Turn::Hold(id) => leading.serve_hold(connection, id),
                 Turn::Follow { number } => leading.serve_follow(connection, number),
-                Turn::Page => leading.serve_page(connection),
+                Turn::Page { number } => leading.serve_page(connection, number),
             });
         }
         while let Some(job) = self.fixture.local.jobs.poll() {
