@@ -190,7 +190,7 @@ fn ask_for(node: &mut Node, beyond: u64, limit: u32, timeout: u32) {
 fn a_connection_s_listings_and_longer_reads_keep_no_shorter_read_from_the_disk() {
     let mut node = node();
     node.queued_reads = Some(Vec::new());
-    (0..20).for_each(|_| _ = node.call(READER, "", "", Kind::List(wire::List::default())));
+    (0..20).for_each(|_| _ = node.begin_call(READER, ("", ""), 0, Kind::List(wire::List::default())));
     (0..20).for_each(|beyond| ask_for(&mut node, beyond, 100, 0));
     ask_for(&mut node, 20, 1, 0);
     node.run(10);
