@@ -259,6 +259,10 @@ impl Leading<'_> {
     fn grant(&mut self, reply_to: ReplyTo, wanted: Wanted, record: &Record, taken: Position, elapsed: u32) {
         self.parts.pools.forget(self.cx.state.table.key(wanted.slot), wanted.group);
         self.parts.holds.grant(reply_to, wanted, record, taken, elapsed, &mut self.cx);
+        // A hold whose record does not fit in memory has ended at once, and no entry will tell the pools.
+        if self.parts.holds.find(&self.cx.state.table, wanted.slot, wanted.group).is_none() {
+            self.reconsider(wanted.slot, record);
+        }
     }
 
     /// Whether a new leader cannot tell yet who holds a channel. It learns a holder's name, and that the holder is

@@ -5,7 +5,7 @@ use std::time::Duration;
 use runnel_client::protocol::Operation;
 use runnel_client::{Code, NodeId, Reply, TopicChange};
 use runnel_proto::wire::{Append, Follow, Payer, Producer};
-use runnel_sim::{ClientId, Subject, Ticket, World};
+use runnel_sim::{ClientId, Subject, Terms, Ticket, World};
 
 use crate::cast::*;
 
@@ -170,6 +170,31 @@ fn inspects_follows_and_holds_of_large_records_keep_to_the_memory() {
         assert!((100..400).contains(&world.counter(A, "holds")));
         world.attached(client);
         assert!(world.losses_told(client).iter().all(|&code| code == Code::LimitReached));
+    });
+}
+
+#[test]
+fn a_channel_whose_hold_has_not_fitted_in_memory_is_lent() {
+    play_with(MEMORY, |world, client| {
+        let large = channels_with_many_producers(world, client, 1).remove(0);
+        let (names, mut holds) = (channels(2_000, 255), Vec::new());
+        let attach = |channel| {
+            let (attach, hold) = world.attach(client, channel, GROUP);
+            world.outcome(attach).ok().map(|_| hold)
+        };
+        holds.extend(names.iter().map_while(attach));
+        for hold in holds.into_iter().take(20) {
+            let detach = world.detach(hold);
+            world.outcome(detach).unwrap();
+        }
+        let member = world.add_client();
+        let worker = world.join_pool(member, Terms::new(TOPIC, GROUP));
+        world.run_for(seconds(1));
+        let (send, (attach, _)) = (world.send(client, &large, 2), world.attach(client, &large, GROUP));
+        [send, attach].into_iter().for_each(|call| _ = world.outcome(call).unwrap());
+        world.run_until("it is lent", seconds(10), |world| !world.worker(worker).loans.is_empty());
+        assert_eq!(world.losses_told(client), [Code::LimitReached]);
+        world.leave_pool(worker);
     });
 }
 

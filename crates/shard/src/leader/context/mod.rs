@@ -149,7 +149,9 @@ impl LeaderContext<'_> {
     }
 
     pub fn interrupt(&mut self, to: ConnectionId, token: Token, lost: Option<Code>) {
-        let interrupt = Interrupt { shard: self.shard.0, token: token.0, lost: lost.map(Into::into) };
+        // No other limit ends a hold, and the code's usual words are about a channel's.
+        let lost = lost.map(|code| if code == Code::LimitReached { lacks_memory(code) } else { code.into() });
+        let interrupt = Interrupt { shard: self.shard.0, token: token.0, lost };
         self.local.clients.send(to, event::Kind::Interrupt(interrupt));
     }
 
