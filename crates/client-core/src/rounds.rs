@@ -53,6 +53,11 @@ impl<T> Rounds<T> {
         self.count
     }
 
+    /// About how many sends the channel with the most has.
+    pub fn depth(&self) -> usize {
+        self.lists.len()
+    }
+
     /// By rising id.
     pub fn iter(&self) -> impl Iterator<Item = (CallId, &T)> {
         self.slots.iter().filter_map(|slot| Some((slot.id, slot.send.as_ref()?)))

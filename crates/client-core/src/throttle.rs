@@ -7,6 +7,8 @@
 //! 3. Once the node has stopped complaining, the window grows by one with each stored send, as in TCP's slow start.
 //! 4. If the application keeps sending faster than that, no queue can help. [`Pressure`] finds this out, and new sends
 //!    to the channels that are behind are then refused at once. So are the sends that have waited for 1.5 s.
+//! 5. A mild overload hardly shows in the sum, since turns leave it all to the fastest channels. If the longest channel's queue
+//!    keeps growing, the sends that have waited for 2.5 s are refused.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -34,6 +36,8 @@ const MAX_TIME_BEHIND: Duration = Duration::from_millis(400);
 /// Under pressure, a send waits in the client for no longer than this. Finding the pressure takes longer, so the first
 /// sends of an overload wait for up to 2.5 s.
 const MAX_WAIT: Duration = Duration::from_millis(1_500);
+/// The same while only the longest channel's queue keeps growing.
+const MAX_MILD_WAIT: Duration = Duration::from_millis(2_500);
 
 /// The sends of one session that wait for their turn, and how many may be in flight meanwhile.
 #[derive(Debug)]
@@ -94,6 +98,11 @@ impl<T> Throttle<T> {
     /// How many sends are waiting.
     pub fn count(&self) -> usize {
         self.again.len() + self.new.len()
+    }
+
+    /// The most unanswered sends that one channel can have, with so many in flight. It does not grow if the sender bounds each channel's.
+    pub fn longest_queue(&self, in_flight: usize) -> usize {
+        in_flight + self.again.len() + self.new.depth()
     }
 
     /// Whether the node has just said `slow_down`.
@@ -243,11 +252,38 @@ pub struct Pressure<Node, Mark>(BTreeMap<Node, Overload<Mark>>);
 struct Overload<Mark> {
     until: Instant,
     next_sample_at: Instant,
-    /// The record of unanswered calls in this overload, and how many samples have set one.
-    most_unanswered: usize,
-    rises: u32,
+    unanswered: Growth,
+    longest_queue: Growth,
     /// Of each recent complaint.
     marks: VecDeque<(Instant, Mark)>,
+}
+
+/// A count's record in one overload, and how many samples have set one.
+#[derive(Debug, Default)]
+struct Growth {
+    record: usize,
+    rises: u32,
+}
+
+impl Growth {
+    fn sample(&mut self, count: usize) {
+        if count > self.record + self.record / 16 {
+            (self.record, self.rises) = (count, self.rises + 1);
+        }
+    }
+
+    fn lasts(&self) -> bool {
+        self.rises >= RISING_SAMPLES
+    }
+}
+
+/// What a client has unanswered.
+#[derive(Clone, Copy, Debug)]
+pub struct Backlog {
+    /// Its calls to all nodes, since those of a sender that bounds them gather at the slowest.
+    pub calls: usize,
+    /// The most of [`Throttle::longest_queue`] among its sessions at the node that complains.
+    pub longest_queue: usize,
 }
 
 impl<Node, Mark> Default for Pressure<Node, Mark> {
@@ -257,41 +293,39 @@ impl<Node, Mark> Default for Pressure<Node, Mark> {
 }
 
 impl<Node: Ord, Mark: Copy> Pressure<Node, Mark> {
-    /// A node has said `slow_down` or [is refusing all sends](refuses_all), while the client has so many unanswered calls, and has made its sends up to `mark`.
+    /// A node has said `slow_down` or [is refusing all sends](refuses_all), while the client has this backlog, and has made its sends up to `mark`.
     /// Gives the mark before which the sends that wait for that node have waited too long, if the client is under pressure.
     /// Only a node that is serving says this, so no send is refused for having waited out a failover.
-    ///
-    /// `unanswered` counts the calls to all nodes, since those of a sender that bounds them gather at the slowest.
-    pub fn complain(&mut self, now: Instant, node: Node, unanswered: usize, mark: Mark) -> Option<Mark> {
+    pub fn complain(&mut self, now: Instant, node: Node, backlog: Backlog, mark: Mark) -> Option<Mark> {
         self.0.retain(|_, overload| now < overload.until);
         let overload = self.0.entry(node).or_insert_with(|| Overload {
             until: now,
             next_sample_at: now,
-            most_unanswered: 0,
-            rises: 0,
+            unanswered: Growth::default(),
+            longest_queue: Growth::default(),
             marks: VecDeque::new(),
         });
-        let Overload { until, next_sample_at, most_unanswered, rises, marks } = overload;
+        let Overload { until, next_sample_at, unanswered, longest_queue, marks } = overload;
         *until = now + OVERLOAD_LINGERS;
         if now >= *next_sample_at {
             *next_sample_at = now + SAMPLE_PERIOD;
-            if unanswered > *most_unanswered + *most_unanswered / 16 {
-                *most_unanswered = unanswered;
-                *rises += 1;
-            }
+            unanswered.sample(backlog.calls);
+            longest_queue.sample(backlog.longest_queue);
         }
         marks.push_back((now, mark));
-        let is_old = |&(at, _): &(Instant, Mark)| now >= at + MAX_WAIT;
+        let max_wait = if unanswered.lasts() { MAX_WAIT } else { MAX_MILD_WAIT };
+        let is_old = |&(at, _): &(Instant, Mark)| now >= at + max_wait;
         while marks.get(1).is_some_and(is_old) {
             marks.pop_front();
         }
-        marks.front().filter(|it| is_old(it) && *rises >= RISING_SAMPLES).map(|&(_, mark)| mark)
+        let is_pressed = unanswered.lasts() || longest_queue.lasts();
+        marks.front().filter(|it| is_old(it) && is_pressed).map(|&(_, mark)| mark)
     }
 
     /// Whether to refuse a new send at once. `behind` gives its channel's node and [`Throttle::time_behind`].
     #[inline]
     pub fn refuses(&self, now: Instant, behind: impl FnOnce() -> Option<(Node, Duration)>) -> bool {
-        let presses = |overload: &Overload<Mark>| overload.rises >= RISING_SAMPLES && now < overload.until;
+        let presses = |overload: &Overload<Mark>| overload.unanswered.lasts() && now < overload.until;
         self.0.values().any(presses)
             && behind()
                 .is_some_and(|(node, time)| time >= MAX_TIME_BEHIND && self.0.get(&node).is_some_and(presses))
@@ -310,7 +344,8 @@ mod tests {
         let (start, mut pressure, mut refused) = (Instant::now(), Pressure::default(), BTreeSet::new());
         for step in 0..300 {
             let (now, node) = (start + Duration::from_millis(100 * step), complainer(step));
-            refused.extend(pressure.complain(now, node, 100 * step as usize, step).map(|_| node));
+            let backlog = Backlog { calls: 100 * step as usize, longest_queue: step as usize };
+            refused.extend(pressure.complain(now, node, backlog, step).map(|_| node));
             refused.extend((0..40).filter(|&node| pressure.refuses(now, || Some((node, MAX_TIME_BEHIND)))));
         }
         refused

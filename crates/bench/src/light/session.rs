@@ -119,6 +119,12 @@ impl Session {
             + self.overload.as_ref().map_or(0, |it| it.refused.len() + it.throttle.count())
     }
 
+    /// See [`Throttle::longest_queue`].
+    pub fn longest_queue(&self) -> usize {
+        let in_flight = self.in_flight();
+        self.overload.as_ref().map_or(in_flight, |it| it.throttle.longest_queue(in_flight + it.refused.len()))
+    }
+
     fn in_flight(&self) -> usize {
         self.unanswered_sends as usize + self.waiting.len()
     }

@@ -10,7 +10,7 @@ use bytes::{Bytes, BytesMut};
 use foldhash::HashMap;
 use runnel_check::Promise;
 use runnel_client::protocol::CallId;
-use runnel_client::protocol::throttle::{Pressure, refuses_all};
+use runnel_client::protocol::throttle::{Backlog, Pressure, refuses_all};
 use runnel_proto::frame::{PlainDelivery, PlainEvent};
 use runnel_proto::limits::{DEFAULT_WINDOW, window_cost};
 use runnel_proto::wire::{
@@ -481,7 +481,10 @@ impl Worker {
 
     fn on_complaint(&mut self, link: LinkId) {
         let backlog = |(id, _): (SessionId, bool)| self.sessions[id.0 as usize].backlog();
-        let unanswered = self.routing.sessions_beside(link).map(backlog).sum();
+        let on_link = self.routing.sessions_beside(link).filter(|&(_, is_on_link)| is_on_link);
+        let longest_queue = on_link.map(|(id, _)| self.sessions[id.0 as usize].longest_queue()).max();
+        let calls = self.routing.sessions_beside(link).map(backlog).sum();
+        let unanswered = Backlog { calls, longest_queue: longest_queue.unwrap_or(0) };
         let Some(limit) =
             self.pressures[link.agent()].complain(self.instant, link.node(), unanswered, self.now)
         else {

@@ -15,7 +15,7 @@ use crate::connection::Haste;
 use crate::outcome::{Failure, Reply};
 use crate::pipelines::{ChannelKey, Place, Sender, Slot};
 use crate::session::State;
-use crate::throttle::refuses_all;
+use crate::throttle::{Backlog, refuses_all};
 use crate::time::Instant;
 
 /// A send that has waited long is refused if it has less than this left, since it would probably end as unknown.
@@ -151,8 +151,10 @@ impl Machine {
     }
 
     fn handle_complaint(&mut self, now: Instant, from: ConnectionId) {
-        if let Some(limit) = self.pressure.complain(now, from, self.queued.calls, CallId(self.last_call + 1))
-        {
+        let sessions = self.sessions.values().filter(|session| session.connection() == Some(from));
+        let longest_queue = sessions.map(|it| it.throttle.longest_queue(it.sends_in_flight())).max();
+        let backlog = Backlog { calls: self.queued.calls, longest_queue: longest_queue.unwrap_or(0) };
+        if let Some(limit) = self.pressure.complain(now, from, backlog, CallId(self.last_call + 1)) {
             for shard in self.shards_where(|session| session.state() == State::Open(from)) {
                 self.refuse_overdue(shard, limit);
             }
