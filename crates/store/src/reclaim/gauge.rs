@@ -12,6 +12,8 @@ use crate::parts::Parts;
 
 /// The room is reported again when it may have changed by the threshold divided by this.
 const REPORT_DIVISOR: u64 = 64;
+/// However small a disk is, it stops being nearly full once this part of what it can store has gone.
+const RELIEF_DIVISOR: u64 = 6;
 
 #[derive(Default)]
 pub struct Gauge {
@@ -34,11 +36,16 @@ impl Gauge {
         self.sizes.lock().clone_from(sizes);
     }
 
-    /// Says whether the disk is nearly full. It takes a quarter more room to stop being so, so that the news does not flap.
-    pub(super) fn judge_fullness(&self, free: u64, threshold: u64) -> bool {
+    /// Says whether the disk is nearly full. It takes up to a quarter more room to stop being so, so that the news does not flap.
+    pub(super) fn judge_fullness(&self, free: u64, threshold: u64, parts: &Parts) -> bool {
+        let margin = || {
+            let stored = segment_bytes(parts) + parts.ledger.view().index.bytes();
+            let storable = free.saturating_add(stored).saturating_sub(threshold);
+            (storable / RELIEF_DIVISOR).clamp(threshold / 16, threshold / 4)
+        };
         let mut nearly_full = self.nearly_full.lock();
         // The disk may have been nearly full before this start, and a restart must not end that.
-        let margin = if nearly_full.unwrap_or(true) { threshold / 4 } else { 0 };
+        let margin = if nearly_full.unwrap_or(true) { margin() } else { 0 };
         *nearly_full.insert(free < threshold.saturating_add(margin))
     }
 
@@ -47,7 +54,7 @@ impl Gauge {
         let mut reported = self.reported.lock();
         let (view, logged) = (parts.ledger.view(), parts.counters.log_bytes.get());
         let mut room = measure_room(parts)?;
-        let nearly_full = self.judge_fullness(room.free_bytes, room.threshold_bytes);
+        let nearly_full = self.judge_fullness(room.free_bytes, room.threshold_bytes, parts);
         if std::mem::replace(&mut reported.nearly_full, nearly_full) != nearly_full {
             done.push(Done::NearlyFull(nearly_full));
         }
@@ -65,11 +72,14 @@ impl Gauge {
                 || before.checkpoints != room.checkpoints
         });
         if is_news || nearly_full {
-            room.segment_bytes =
-                parts.segments.lengths(..).iter().map(|&(_, length)| u64::from(length)).sum();
+            room.segment_bytes = segment_bytes(parts);
             reported.room = Some((room.clone(), logged));
             done.push(Done::Room(room));
         }
         Ok(())
     }
+}
+
+fn segment_bytes(parts: &Parts) -> u64 {
+    parts.segments.lengths(..).iter().map(|&(_, length)| u64::from(length)).sum()
 }

@@ -194,7 +194,7 @@ impl Reclaimer {
         let Room {
             free_bytes: free, threshold_bytes: threshold, merge_bytes, reserve_bytes: reserve, ..
         } = measure_room(parts)?;
-        let nearly_full = gauge.judge_fullness(free, threshold);
+        let nearly_full = gauge.judge_fullness(free, threshold, parts);
         if nearly_full {
             parts.backup_pin.give_up_room(parts);
         }

@@ -199,6 +199,27 @@ fn a_nearly_full_disk_says_so_and_recovers_by_itself() {
 }
 
 #[test]
+fn a_disk_that_is_little_larger_than_its_threshold_stops_being_full_after_a_deletion() {
+    let has_said = |rig: &mut Rig, is_full| {
+        let mut news = age(rig, 1);
+        rig.store.room(&mut news).unwrap();
+        news.iter().any(|done| matches!(*done, Done::NearlyFull(it) if it == is_full))
+    };
+    let drive = Drive::new(0);
+    drive.set_capacity(1_200 << 10);
+    let mut rig = Rig::new(drive.open(Options { min_free_bytes: 900 << 10, ..TINY }).unwrap(), IDLE, 0);
+    for _ in 0..100 {
+        rig.send("kept", 900);
+        assert!(!has_said(&mut rig, true));
+    }
+    while !has_said(&mut rig, true) {
+        rig.send("deleted", 900);
+    }
+    rig.delete("deleted");
+    assert!((0..10).any(|_| has_said(&mut rig, false)), "{} bytes are used", drive.used_bytes());
+}
+
+#[test]
 fn the_reserve_is_enough_to_reclaim_the_long_segments_of_a_peak() {
     let usual = Options::default();
     let min_free_bytes = usual.min_free_bytes / u64::from(usual.segment_bytes / TINY.segment_bytes);
