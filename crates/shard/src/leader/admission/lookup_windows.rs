@@ -38,6 +38,11 @@ pub struct Lookup {
     pub is_query: bool,
 }
 
+impl Lookup {
+    /// That of a record which is loaded before its call is admitted.
+    pub const AHEAD: Lookup = Lookup { by_leader: true, by_followers: false, is_query: false };
+}
+
 /// How much was done in the present span of time, and in the one before.
 #[derive(Default)]
 struct Recent {
@@ -143,7 +148,7 @@ pub struct LookupWindows {
     uncounted: (Instant, usize),
 }
 
-fn key_of<'a>(call: &'a Call, cx: &LeaderContext) -> Option<Key<'a>> {
+pub fn key_of<'a>(call: &'a Call, cx: &LeaderContext) -> Option<Key<'a>> {
     let topic = cx.topic_named(&call.topic).filter(|_| call.channel.len() <= MAX_NAME_BYTES)?;
     Some(Key { topic: TopicId(topic.id), name: &call.channel })
 }

@@ -4,8 +4,9 @@ use runnel_model::ids::{ConnectionId, SubjectId};
 use runnel_proto::wire::{Call, call};
 use runnel_proto::{Code, Error};
 
-use super::intake::subject_of;
-use super::lookup_windows::Lookup;
+use super::forecasts::may_have_no_effect;
+use super::intake::{has_rate, subject_of};
+use super::lookup_windows::{Lookup, key_of};
 use super::rations::{Claimant, OTHER_WAIT, SEND_WAIT, disks_are_behind};
 use super::rights::check_rights;
 use super::waiting_room::{LineId, Obstacle, WaitingCall};
@@ -24,13 +25,31 @@ impl Leading<'_> {
     #[inline]
     pub(super) fn take_or_queue(&mut self, from: Pinner, generation: u64, call: &Call) {
         let lookup = self.parts.windows.lookup_for(call, &self.cx);
-        if self.parts.waiting_room.holds_up(from.connection, call) {
+        if self.loads_record_first(from, call) || self.parts.waiting_room.holds_up(from.connection, call) {
             self.queue(LineId::Connection(from.connection), from, generation, call, lookup);
         } else if lookup == Lookup::default() {
             self.take_call(from.connection, call);
         } else {
             self.take_or_queue_lookup(from, generation, call, lookup);
         }
+    }
+
+    /// Whether an append must wait for its record, which shows whether a rate should be charged for it. It has that looked up.
+    #[inline]
+    fn loads_record_first(&mut self, from: Pinner, call: &Call) -> bool {
+        let Some(call::Kind::Append(append)) = &call.kind else { return false };
+        if !may_have_no_effect(append) || !has_rate(from.connection, call, &self.cx) {
+            return false;
+        }
+        let (Some(key), table) = (key_of(call, &self.cx), &self.cx.state.table) else { return false };
+        let (slot, claimant) = (table.slot_of(key), Claimant::of(from));
+        if slot.is_some_and(|slot| table.is_loaded(slot)) || !self.is_granted(from.connection, call) {
+            return false;
+        }
+        if slot.is_none() && self.parts.windows.has_room(Lookup::AHEAD, claimant, &self.cx) {
+            self.parts.windows.begin(Lookup::AHEAD, claimant, call, &mut self.cx);
+        }
+        true
     }
 
     /// For a call that no earlier one of its connection holds up.
@@ -127,7 +146,11 @@ impl Leading<'_> {
             return true;
         };
         debug_assert_eq!(from.subject, subject_of(binding.subject, &call));
-        let lookup = match Self::is_retry(&call, binding) {
+        let is_retry = Self::is_retry(&call, binding);
+        if !is_retry && now < since + SEND_WAIT && self.loads_record_first(from, &call) {
+            return false;
+        }
+        let lookup = match is_retry {
             true => Lookup::default(),
             false => self.parts.windows.lookup_for(&call, &self.cx),
         };
