@@ -20,12 +20,23 @@ fn is_repeated(call: &Call) -> bool {
     matches!(call.kind, Some(call::Kind::Send(_) | call::Kind::Append(_)))
 }
 
+/// Whether an append waits for its record, which shows whether a rate should be charged for it.
+#[derive(PartialEq)]
+enum Record {
+    NotAwaited,
+    Loading,
+    /// The window has no room for its lookup yet.
+    NotAsked,
+}
+
 impl Leading<'_> {
     /// Takes a call that is no retry of a logged one, now or when there is room for its lookup.
     #[inline]
     pub(super) fn take_or_queue(&mut self, from: Pinner, generation: u64, call: &Call) {
         let lookup = self.parts.windows.lookup_for(call, &self.cx);
-        if self.loads_record_first(from, call) || self.parts.waiting_room.holds_up(from.connection, call) {
+        if self.load_record_first(from, call) != Record::NotAwaited
+            || self.parts.waiting_room.holds_up(from.connection, call)
+        {
             self.queue(LineId::Connection(from.connection), from, generation, call, lookup);
         } else if lookup == Lookup::default() {
             self.take_call(from.connection, call);
@@ -34,22 +45,34 @@ impl Leading<'_> {
         }
     }
 
-    /// Whether an append must wait for its record, which shows whether a rate should be charged for it. It has that looked up.
     #[inline]
-    fn loads_record_first(&mut self, from: Pinner, call: &Call) -> bool {
-        let Some(call::Kind::Append(append)) = &call.kind else { return false };
-        if !may_have_no_effect(append) || !has_rate(from.connection, call, &self.cx) {
-            return false;
+    fn load_record_first(&mut self, from: Pinner, call: &Call) -> Record {
+        let may_be_free = matches!(&call.kind, Some(call::Kind::Append(it)) if may_have_no_effect(it));
+        if !may_be_free || !has_rate(from.connection, call, &self.cx) {
+            return Record::NotAwaited;
         }
-        let (Some(key), table) = (key_of(call, &self.cx), &self.cx.state.table) else { return false };
-        let (slot, claimant) = (table.slot_of(key), Claimant::of(from));
-        if slot.is_some_and(|slot| table.is_loaded(slot)) || !self.is_granted(from.connection, call) {
-            return false;
+        let (table, claimant) = (&self.cx.state.table, Claimant::of(from));
+        match key_of(call, &self.cx).map(|key| table.slot_of(key)) {
+            None => Record::NotAwaited,
+            Some(Some(slot)) if table.is_loaded(slot) => Record::NotAwaited,
+            _ if !self.is_granted(from.connection, call) => Record::NotAwaited,
+            Some(Some(_)) => Record::Loading,
+            Some(None) if !self.parts.windows.has_room(Lookup::AHEAD, claimant, &self.cx) => Record::NotAsked,
+            Some(None) => {
+                self.parts.windows.begin(Lookup::AHEAD, claimant, call, &mut self.cx);
+                Record::Loading
+            }
         }
-        if slot.is_none() && self.parts.windows.has_room(Lookup::AHEAD, claimant, &self.cx) {
-            self.parts.windows.begin(Lookup::AHEAD, claimant, call, &mut self.cx);
+    }
+
+    /// Begins the lookups of a line's later appends, which would otherwise be made one after another.
+    fn look_ahead(&mut self, line: LineId) {
+        while let Some(next) = self.parts.waiting_room.next_to_look_at(line)
+            && let (from, call) = (next.from, next.call(self.cx.now))
+            && self.load_record_first(from, &call) != Record::NotAsked
+        {
+            self.parts.waiting_room.note_looked_ahead(line);
         }
-        true
     }
 
     /// For a call that no earlier one of its connection holds up.
@@ -147,7 +170,8 @@ impl Leading<'_> {
         };
         debug_assert_eq!(from.subject, subject_of(binding.subject, &call));
         let is_retry = Self::is_retry(&call, binding);
-        if !is_retry && now < since + SEND_WAIT && self.loads_record_first(from, &call) {
+        if !is_retry && now < since + SEND_WAIT && self.load_record_first(from, &call) != Record::NotAwaited {
+            self.look_ahead(line);
             return false;
         }
         let lookup = match is_retry {

@@ -68,6 +68,8 @@ struct Line {
     /// How many of the calls have each fencing token.
     tokens: Map<u64, usize>,
     obstacle: Option<Obstacle>,
+    /// So many of the first calls need no lookup to be begun for them before their turns.
+    looked_ahead: usize,
 }
 
 #[derive(Default)]
@@ -136,6 +138,15 @@ impl WaitingRoom {
         Some((line.calls.front()?, line.obstacle))
     }
 
+    /// The first call of a line that has not been [looked at ahead](Self::note_looked_ahead) of its turn.
+    pub fn next_to_look_at(&self, id: LineId) -> Option<&WaitingCall> {
+        self.lines.get(&id).and_then(|line| line.calls.get(line.looked_ahead))
+    }
+
+    pub fn note_looked_ahead(&mut self, id: LineId) {
+        self.lines.entry(id).and_modify(|line| line.looked_ahead += 1);
+    }
+
     pub fn note_obstacle(&mut self, id: LineId, obstacle: Obstacle) {
         self.lines.entry(id).and_modify(|line| line.obstacle = Some(obstacle));
     }
@@ -146,6 +157,7 @@ impl WaitingRoom {
         let call = line.calls.pop_front().expect("it has a first call");
         cx.local.clients.count_pinned(call.from, -(call.bytes() as isize));
         (line.bytes, line.obstacle) = (line.bytes - call.bytes(), None);
+        line.looked_ahead = line.looked_ahead.saturating_sub(1);
         (self.waiting, self.left) = (self.waiting - 1, self.left + 1);
         let others = line.tokens.remove(&call.token).map_or(0, |count| count - 1);
         if others != 0 {
