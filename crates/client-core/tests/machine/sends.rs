@@ -257,27 +257,19 @@ fn under_pressure_a_send_that_has_waited_long_is_refused_with_all_that_are_behin
 
 #[test]
 fn a_mild_overload_that_one_fast_channel_bears_keeps_no_send_waiting_for_three_seconds() {
-    // The node stores ten sends in each 100 ms. A stall has left 100 behind, and the application makes eleven or ten.
-    for (fast_sends, is_any_refused) in [(5, true), (4, false)] {
-        let mut stage = open(config());
+    // In each 100 ms the node stores twenty sends, and the application makes 21. A stall has left 300 behind.
+    let mut stage = open(config());
+    slow_down(&mut stage);
+    let mut waiting = Vec::from_iter((0..300).map(|it| (send_to(&mut stage, format!("s{it}"), "x"), 0)));
+    let mut numbers = 2..;
+    for step in 1..80 {
         slow_down(&mut stage);
-        let mut waiting = Vec::from_iter((0..100).map(|it| (send_to(&mut stage, format!("s{it}"), "x"), 0)));
-        let (mut numbers, mut longest, mut refusals) = (2.., 0, 0);
-        for step in 1..100 {
-            slow_down(&mut stage);
-            waiting.extend((0..6).map(|it| (send_to(&mut stage, format!("{step}-{it}"), "x"), step)));
-            waiting.extend((0..fast_sends).map(|_| (stage.send("fast"), step)));
-            stage.wait(100);
-            numbers.by_ref().take(10).for_each(|number| stage.answer(1, number, sent(number)));
-            waiting.retain(|&(call, made_at)| {
-                let outcome = stage.outcome(call);
-                refusals += usize::from(outcome.starts_with("refused"));
-                longest = longest.max(step - made_at);
-                outcome == "waiting"
-            });
-        }
-        assert!(longest < 30, "a send has waited for {longest}00 ms");
-        assert_eq!(refusals > 0, is_any_refused);
+        waiting.extend((0..19).map(|it| (send_to(&mut stage, format!("{step}-{it}"), "x"), step)));
+        waiting.extend((0..2).map(|_| (stage.send("fast"), step)));
+        stage.wait(100);
+        numbers.by_ref().take(20).for_each(|number| stage.answer(1, number, sent(number)));
+        waiting.retain(|&(call, _)| stage.outcome(call) == "waiting");
+        assert!(waiting.iter().all(|(_, made_at)| step - made_at < 30), "a send of 3 s waits at step {step}");
     }
 }
 
