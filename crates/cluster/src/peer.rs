@@ -151,7 +151,8 @@ pub struct QuotaReport {
     /// Counts the sender's reports. With 0 the receiver forgets the sender's levels.
     #[prost(uint64, tag = "1")]
     pub number: u64,
-    /// The meters that have just been checked against a quota. A rate has what was spent since it was last reported.
+    /// The meters that have just been checked against a quota. A rate has what was spent since it was last reported, and
+    /// stored bytes have what was admitted.
     #[prost(message, repeated, tag = "2")]
     pub used: Vec<MeterReading>,
     /// The sender's levels that have changed since they were last reported.
@@ -163,6 +164,12 @@ pub struct QuotaReport {
     /// A subject is near such a quota, so whatever it has freed should be found soon.
     #[prost(bool, tag = "5")]
     pub is_count_urgent: bool,
+    /// The sender has not counted just the shards that it now leads, so the cluster's stored bytes may add up to too little.
+    #[prost(bool, tag = "5210")]
+    pub is_recounting: bool,
+    /// In report 0: the cluster's stored bytes as the sender was last told them, for a seat that has just taken over.
+    #[prost(message, repeated, tag = "5211")]
+    pub last_totals: Vec<MeterReading>,
 }
 
 /// See [`crate::quotas`].

@@ -6,6 +6,9 @@
 //! 3. That seat's [`Aggregator`] answers with the totals of the meters that the node has used, and of those that are
 //!    near their quotas, since their subjects may try that node next.
 //!
+//! A new leader knows nothing of its shard's stored bytes until it has counted them, which can take minutes. Meanwhile each such
+//! total has a **floor**: what it was before, and all that has been admitted since.
+//!
 //! Each node speaks only to that seat, and the lists [shrink](max_readings) as the cluster grows.
 
 use std::collections::BTreeMap;
@@ -28,6 +31,10 @@ pub const TOTAL_LIFETIME: Duration = Duration::from_secs(60);
 pub const STORED_RETRY_AFTER: Duration = Duration::from_secs(5);
 /// The levels of a node that has not reported for this long are dropped, since other nodes will have taken its shards.
 const REPORT_TIMEOUT: Duration = Duration::from_secs(2);
+/// Floors are kept for so long after a node has said that it recounts.
+const RECOUNT_LINGERS: Duration = REPORT_PERIOD.saturating_mul(2);
+/// They are dropped after this time in any case, or leaders that keep changing would keep deleted bytes counted.
+const FLOOR_LIFETIME: Duration = Duration::from_secs(600);
 /// The most readings of each kind that all nodes together report, or are told, in a period.
 const CLUSTER_READINGS: usize = 32_768;
 /// The most levels that are kept, of all nodes together.
@@ -46,6 +53,11 @@ impl Meter {
     /// Whether it measures a rate, and not a level.
     pub fn is_rate(&self) -> bool {
         matches!(self.resource(), Resource::Messages | Resource::Bytes | Resource::Requests)
+    }
+
+    /// Whether it measures stored bytes.
+    pub fn is_stored(&self) -> bool {
+        matches!(self.resource(), Resource::Stored | Resource::Records)
     }
 }
 
@@ -81,12 +93,40 @@ pub struct Aggregator {
     reporters: BTreeMap<NodeId, Reporter>,
     /// The sums of the reporters' levels.
     sums: Map<Meter, u64>,
+    floors: Floors,
     debts: Map<Meter, Debt>,
     near_quota: BTreeMap<Meter, NearQuota>,
     first_report_at: Instant,
     next_sweep_at: Instant,
     has_stored_quotas: bool,
     count_urgent_until: Instant,
+}
+
+/// See the module. A meter gets its floor just before its sum first changes.
+#[derive(Default)]
+struct Floors {
+    of: Map<Meter, u64>,
+    since: Instant,
+    until: Instant,
+}
+
+impl Floors {
+    fn keep_for(&mut self, span: Duration, now: Instant) {
+        self.drop_if_over(now);
+        self.until = self.until.max(now + span);
+    }
+
+    fn drop_if_over(&mut self, now: Instant) {
+        if now >= self.until.min(self.since + FLOOR_LIFETIME) {
+            (self.of, self.since) = (Map::default(), now);
+        }
+    }
+
+    fn of(&mut self, meter: Meter, sums: &Map<Meter, u64>, now: Instant) -> Option<&mut u64> {
+        let has_room = self.of.len() < MAX_METERS || self.of.contains_key(&meter);
+        (now < self.until && meter.is_stored() && has_room)
+            .then(|| self.of.entry(meter).or_insert_with(|| sums.get(&meter).copied().unwrap_or(0)))
+    }
 }
 
 #[derive(Default)]
@@ -121,6 +161,7 @@ impl Aggregator {
         if report.is_count_urgent {
             self.count_urgent_until = now + 2 * REPORT_PERIOD;
         }
+        self.raise_floors(report, now);
         let is_in_order = self.take_levels(from, report, MAX_LEVELS / nodes.max(1), now);
         for &MeterReading { meter, value, limit } in &report.used {
             if meter.is_rate() && (self.debts.len() < MAX_METERS || self.debts.contains_key(&meter)) {
@@ -136,7 +177,7 @@ impl Aggregator {
             }
         }
 
-        for &MeterReading { meter, limit, .. } in &report.levels {
+        for &MeterReading { meter, limit, .. } in report.levels.iter().chain(&report.last_totals) {
             let (threshold, most) =
                 if limit == 0 { (1, FEW_METERS) } else { (limit.div_ceil(2), MAX_METERS) };
             if self.near_quota.len() < most && self.total(&meter, now) >= threshold {
@@ -164,10 +205,25 @@ impl Aggregator {
         answer
     }
 
+    fn raise_floors(&mut self, report: &QuotaReport, now: Instant) {
+        let Aggregator { floors, sums, .. } = self;
+        floors.drop_if_over(now);
+        if report.is_recounting {
+            floors.keep_for(RECOUNT_LINGERS, now);
+        }
+        for &MeterReading { meter, value, .. } in &report.last_totals {
+            floors.keep_for(RECOUNT_LINGERS, now);
+            floors.of(meter, sums, now).into_iter().for_each(|floor| *floor = value.max(*floor));
+        }
+        for &MeterReading { meter, value, .. } in &report.used {
+            floors.of(meter, sums, now).into_iter().for_each(|floor| *floor = floor.saturating_add(value));
+        }
+    }
+
     /// Says whether no earlier report has been missed.
     fn take_levels(&mut self, from: NodeId, report: &QuotaReport, most: usize, now: Instant) -> bool {
         if report.number == 0 {
-            self.forget(from);
+            self.forget(from, now);
         }
         let reporter = self.reporters.entry(from).or_default();
         reporter.heard_at = now;
@@ -176,6 +232,7 @@ impl Aggregator {
         }
         reporter.next_number += 1;
         for &MeterReading { meter, value, .. } in &report.levels {
+            self.floors.of(meter, &self.sums, now);
             subtract(&mut self.sums, meter, reporter.levels.remove(&meter).unwrap_or(0));
             if value > 0 && reporter.levels.len() < most {
                 reporter.levels.insert(meter, value);
@@ -188,12 +245,13 @@ impl Aggregator {
     fn total(&self, meter: &Meter, now: Instant) -> u64 {
         match meter.is_rate() {
             true => self.debts.get(meter).map_or(0, |debt| debt.paid_at.since(now).as_micros() as u64),
-            false => self.sums.get(meter).copied().unwrap_or(0),
+            false => self.sums.get(meter).max(self.floors.of.get(meter)).copied().unwrap_or(0),
         }
     }
 
-    fn forget(&mut self, node: NodeId) {
+    fn forget(&mut self, node: NodeId, now: Instant) {
         for (meter, value) in self.reporters.remove(&node).unwrap_or_default().levels {
+            self.floors.of(meter, &self.sums, now);
             subtract(&mut self.sums, meter, value);
         }
     }
@@ -212,8 +270,9 @@ impl Aggregator {
         self.next_sweep_at = now + BURST;
         let silent = self.reporters.iter().filter(|(_, it)| now >= it.heard_at + REPORT_TIMEOUT);
         for node in Vec::from_iter(silent.map(|(&node, _)| node)) {
-            self.forget(node);
+            self.forget(node, now);
         }
+        self.floors.drop_if_over(now);
         self.has_stored_quotas &= !self.reporters.is_empty();
         self.debts.retain(|_, debt| now < debt.paid_at + REPORT_PERIOD);
         let mut near_quota = std::mem::take(&mut self.near_quota);

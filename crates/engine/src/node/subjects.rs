@@ -60,6 +60,10 @@ impl Node {
         self.settle_tabs();
         if !is_idle {
             let report = self.ledger().lock().report(max_readings(self.view.cluster.members.len()));
+            let Subjects { counted, is_counting, have_leaders_changed, .. } = &self.subjects;
+            let is_recounting =
+                *is_counting && *have_leaders_changed || !self.shards_to_count().eq(counted.iter().copied());
+            let report = QuotaReport { is_recounting, ..report };
             match self.aggregating_seat() {
                 seat if seat == self.view.node => self.quota_report_arrived(seat, &report),
                 seat => self.send(seat, Kind::QuotaReport(report)),
@@ -107,6 +111,15 @@ impl Node {
         }
     }
 
+    /// The shards that a count would be of now, as in [`Subjects::counted`].
+    fn shards_to_count(&self) -> impl Iterator<Item = (ShardId, u64, u32)> {
+        self.workers.shards().filter_map(|replica| {
+            let leader =
+                replica.leader().filter(|it| it.is_established() && replica.shard != ShardId::CONTROL)?;
+            Some((replica.shard, leader.term(), replica.state.summary.end_hash))
+        })
+    }
+
     fn tick_count(&mut self, is_disk_short: bool) {
         if self.subjects.is_counting {
             if self.workers.shards().filter_map(Shard::leader).any(|leader| leader.is_counting_stored()) {
@@ -119,16 +132,9 @@ impl Node {
                 self.subjects.next_report_at = self.now;
             }
         }
-        let led = || {
-            self.workers.shards().filter_map(|replica| {
-                let leader =
-                    replica.leader().filter(|it| it.is_established() && replica.shard != ShardId::CONTROL)?;
-                Some((replica.shard, leader.term(), replica.state.summary.end_hash))
-            })
-        };
-        let have_leaders_changed = !led().eq(self.subjects.counted.iter().copied());
+        let have_leaders_changed = !self.shards_to_count().eq(self.subjects.counted.iter().copied());
         if self.ledger().lock().stored.review(is_disk_short, have_leaders_changed, self.now) {
-            self.subjects.counted = led().collect();
+            self.subjects.counted = self.shards_to_count().collect();
             self.subjects.is_counting = true;
             self.subjects.have_leaders_changed = have_leaders_changed;
             self.settle_tabs();

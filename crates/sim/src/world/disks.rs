@@ -132,6 +132,10 @@ impl World {
                     let delay = self.node(id).lookup_delay;
                     self.disk_later(id, delay, event)
                 }
+                DiskEvent::Read(Job::List(..)) => {
+                    let delay = self.node(id).sweep_delay;
+                    self.disk_later(id, delay, event)
+                }
                 _ => self.disk_later(id, Duration::ZERO, event),
             }
         }

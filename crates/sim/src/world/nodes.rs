@@ -100,6 +100,7 @@ pub struct Node {
     pub slowness: Option<Duration>,
     /// What each job of lookups takes besides.
     pub lookup_delay: Duration,
+    pub sweep_delay: Duration,
     /// What each sync of a file takes besides.
     pub sync_delay: Duration,
     /// If it is short of CPU, its first worker gets a core only once in this time.
@@ -182,6 +183,7 @@ impl Node {
             uptime: Default::default(),
             slowness: None,
             lookup_delay: Duration::ZERO,
+            sweep_delay: Duration::ZERO,
             sync_delay: Duration::ZERO,
             worker_period: None,
             trap: None,

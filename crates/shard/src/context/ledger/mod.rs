@@ -39,6 +39,8 @@ pub use terms::{Spend, Stock, Terms};
 
 /// One call may use at most this much of a rate. It would otherwise shut its subject out for hours.
 const MAX_COST: Duration = Duration::from_secs(60);
+/// A new seat is told the totals that are no older than this.
+const FRESH_TOTAL: Duration = Duration::from_secs(10);
 const SWEEP_PERIOD: Duration = Duration::from_secs(5);
 /// The log names each refused subject at most this often.
 const WARNING_GAP: Duration = Duration::from_secs(60);
@@ -82,6 +84,9 @@ struct Account {
     spent: Duration,
     /// For a level: the sum of the other nodes.
     elsewhere: u64,
+    /// For stored bytes: what this node has admitted since it last reported, and the cluster's total with when that was told.
+    admitted: u64,
+    total: (u64, Instant),
     is_unreported: bool,
     kept_until: Instant,
 }
@@ -174,6 +179,11 @@ impl Ledger {
         if stock != Stock::Notes {
             let topic = (terms.of_topic.stored_bytes != 0).then_some(terms.topic);
             self.stored.add_admitted(terms.subject, topic, stock, spend.stored_bytes);
+            let resources =
+                [Resource::Stored].into_iter().chain((stock == Stock::Records).then_some(Resource::Records));
+            for limit in resources.filter_map(|it| terms.limit(it)).filter(|_| spend.stored_bytes > 0) {
+                self.account(limit, now).admitted += spend.stored_bytes;
+            }
         } else if terms.share != u64::MAX && self.notes.len() < stored::MAX_LEVELS {
             *self.notes.entry(terms.subject).or_default() += spend.stored_bytes;
         }
@@ -265,7 +275,8 @@ impl Ledger {
             let account = self.accounts.entry(meter).or_default();
             account.is_unreported = false;
             let limit = if meter.is_rate() { account.debt.quota } else { amount };
-            MeterReading { meter, value: take(&mut account.spent).as_micros() as u64, limit }
+            let value = take(&mut account.spent).as_micros() as u64 + take(&mut account.admitted);
+            MeterReading { meter, value, limit }
         });
         let used = used.collect();
         let changed =
@@ -282,6 +293,15 @@ impl Ledger {
             limit: limit(meter).unwrap_or(0),
         });
         let levels = levels.collect();
+        let is_fresh = |it: &Account| it.total.0 > 0 && self.ticked_at < it.total.1 + FRESH_TOTAL;
+        let last_totals =
+            self.accounts.iter().take_while(|_| self.reports == 0).filter(|(_, it)| is_fresh(it));
+        let last_totals = last_totals.take(most).map(|(&meter, it)| MeterReading {
+            meter,
+            value: it.total.0,
+            limit: limit(meter).unwrap_or(0),
+        });
+        let last_totals = last_totals.collect();
         self.reports += 1;
         QuotaReport {
             number: self.reports - 1,
@@ -289,6 +309,8 @@ impl Ledger {
             levels,
             has_stored_quotas: self.stored.has_quotas,
             is_count_urgent: take(&mut self.is_near_stored_quota),
+            is_recounting: false,
+            last_totals,
         }
     }
 
@@ -311,6 +333,10 @@ impl Ledger {
         }
         for &MeterReading { meter, value, limit } in &answer.totals {
             let account = self.accounts.entry(meter).or_default();
+            if meter.is_stored() {
+                let total = value.saturating_add(self.stored.level(&meter));
+                account.total = (if answer.is_partial { total.max(account.total.0) } else { total }, now);
+            }
             if meter.is_rate() {
                 if value > 0 {
                     account.meet_quota(limit, now);
