@@ -154,11 +154,13 @@ impl Machine {
         }
     }
 
-    /// Only a hold's latest reattach is awaited, so this is the answer to that one.
+    /// This answers a hold's latest reattach, or one that only [keeps it](Self::regain) while its restart is in line.
     pub(super) fn handle_reattached(&mut self, now: Instant, call: &Call, answer: Option<answer::Kind>) {
         let shard = ShardId(call.wire.shard);
         let Some(id) = self.hold_by_token(shard, call.token()) else { return };
+        let is_latest = self.hold(id).reattach_number() == Some(CallNumber(call.wire.number));
         match answer {
+            Some(answer::Kind::Held(_)) if !is_latest => {}
             Some(answer::Kind::Held(held)) => {
                 self.hold(id).restarted(Held::from_wire(shard, held));
                 self.announce(id);
@@ -280,11 +282,20 @@ impl Machine {
     }
 
     /// Restarts a hold whose shard has been opened. That waits for no query, or the leader would take the holder for gone. But a
-    /// restart that is in line stays there, since a suspension may be ahead of it.
+    /// restart that is in line stays there, since a suspension may be ahead of it. The leader then gets a reattach whose
+    /// deliveries are dropped.
     pub(super) fn regain(&mut self, now: Instant, id: HoldId) {
         if self.hold(id).reattach_number() != Some(IN_LINE) {
-            self.reattach(now, id);
+            return self.reattach(now, id);
         }
+        let (shard, (deadline, elapsed)) = (self.hold(id).shard, self.loan_times(now, id));
+        let reattach = self.hold(id).restart(IN_LINE, 1, deadline, elapsed);
+        self.enqueue(now, shard, Call::new(reattach, None));
+    }
+
+    /// A loan's deadline and how much of that has passed, or zeros for any other hold.
+    fn loan_times(&self, now: Instant, id: HoldId) -> (u32, u32) {
+        self.loans.get(&id).map_or((0, 0), |terms| (terms.deadline, terms.elapsed(now)))
     }
 
     fn reattach(&mut self, now: Instant, id: HoldId) {
@@ -292,8 +303,7 @@ impl Machine {
         self.withdraw_reattach(id);
         self.hasten_commits(now, id);
         let number = self.session(shard).next_number();
-        let (deadline, elapsed) =
-            self.loans.get(&id).map_or((0, 0), |terms| (terms.deadline, terms.elapsed(now)));
+        let (deadline, elapsed) = self.loan_times(now, id);
         let reattach = self.hold(id).restart(number, window, deadline, elapsed);
         self.enqueue(now, shard, Call::new(reattach, None));
         self.announce(id);

@@ -202,17 +202,18 @@ fn nothing_waits_for_a_read_that_has_been_abandoned() {
 }
 
 #[test]
-fn after_a_failover_a_hold_waits_for_a_read_only_behind_its_own_failure() {
-    for (operation, again) in
-        [(HoldOperation::Commit(at(1)), &["Read", "Reattach"][..]), (HoldOperation::Fail, &["Read"])]
-    {
+fn after_a_failover_a_hold_comes_back_at_once_and_delivers_unless_its_own_failure_waits() {
+    for (operation, delivered) in [(HoldOperation::Commit(at(1)), 1), (HoldOperation::Fail, 0)] {
         let (mut stage, hold) = Stage::holding(config());
         read(&mut stage);
         stage.send("reply");
         stage.call_hold(hold, operation);
         assert_eq!(sent(&mut stage), ["Read"]);
         stage.elect(2, 2);
-        assert_eq!(sent(&mut stage), again);
+        assert_eq!(sent(&mut stage), ["Read", "Reattach"]);
+        stage.answer(2, 3, crate::stage::held(crate::stage::TOKEN, 0));
+        stage.deliver(2, [2]);
+        assert_eq!(stage.machine.buffered(hold), delivered);
     }
 }
 
