@@ -166,6 +166,15 @@ impl Call {
         matches!(self.wire.kind, Some(Kind::Commit(_) | Kind::Extend(_)))
     }
 
+    /// Whether it needs its loan or its lease to last until it is made.
+    pub fn needs_hold(&self) -> bool {
+        self.wire.token != 0
+            && matches!(
+                self.wire.kind,
+                Some(Kind::Commit(_) | Kind::Suspend(_) | Kind::Fail(_) | Kind::Follow(_))
+            )
+    }
+
     /// What it counts for against the bound on queued bytes.
     pub fn bytes(&self) -> usize {
         match &self.wire.kind {

@@ -358,7 +358,7 @@ impl Machine {
                         terms.begin_renewal(now);
                     }
                 }
-                if call.is_renewal() && self.order.must_wait(&call) {
+                if call.needs_hold() && self.order.must_wait(&call) {
                     self.extend_if_due(now, id);
                 }
                 self.enqueue_in_order(now, shard, call);

@@ -8,7 +8,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use runnel_proto::wire::{self, call::Kind};
-use runnel_proto::{Code, Error};
+use runnel_proto::{Code, Error, ShardId};
 
 use super::Machine;
 use crate::agenda::{CallId, HoldId, Timer};
@@ -16,6 +16,7 @@ use crate::call::Call;
 use crate::connection::Haste;
 use crate::operation::HoldOperation;
 use crate::pipelines::{ChannelKey, ChannelMap, KeyOf};
+use crate::session::State;
 use crate::time::Instant;
 
 #[derive(Debug, Default)]
@@ -78,6 +79,16 @@ impl Order {
     }
 }
 
+/// A follow that only renews the lease of a call. Nobody gets its answer.
+fn renewal_for(call: &Call) -> Box<Call> {
+    let wire::Call { topic, channel, group, token, on_behalf_of, .. } = call.wire.clone();
+    let kind = Some(Kind::Follow(wire::Follow { max_bytes: 1, goes_on: true, ..wire::Follow::default() }));
+    let wire = wire::Call { topic, channel, group, token, on_behalf_of, kind, ..wire::Call::default() };
+    let mut renewal = Call::new(wire, None);
+    renewal.is_leased = true;
+    renewal
+}
+
 impl Machine {
     /// The application can no longer see a call's ending, which is still due. If that is a query's, nothing waits for it any more.
     pub fn handle_abandoned(&mut self, now: Instant, id: CallId) {
@@ -92,6 +103,9 @@ impl Machine {
     #[inline]
     pub(super) fn route_in_order(&mut self, now: Instant, call: Box<Call>) {
         if self.order.must_wait(&call) {
+            if let Some(shard) = self.open_shard_of(&call).filter(|_| call.is_leased && call.needs_hold()) {
+                self.enqueue(now, shard, renewal_for(&call));
+            }
             return self.wait_in_line(now, call);
         }
         if call.is_placed {
@@ -113,12 +127,13 @@ impl Machine {
         self.unrouted.insert(caller.id, call);
     }
 
-    /// Extends the loans whose commits wait in a line, since those would have renewed them.
-    pub(super) fn extend_waiting_loans(&mut self, now: Instant) {
-        if self.loans.is_empty() {
-            return;
-        }
-        let commits = self.unrouted.values().filter(|call| call.is_renewal() && !call.is_leased);
+    /// Keeps the loans and the leases whose calls wait in a line, since those would have renewed or ended them in time.
+    pub(super) fn keep_waiting_holds(&mut self, now: Instant) {
+        let in_line = || self.unrouted.values().filter(|call| call.is_in_line && call.needs_hold());
+        let leases = in_line().filter_map(|call| Some(((call.wire.token, self.open_shard_of(call)?), call)));
+        let renewals = BTreeMap::from_iter(leases.filter(|(_, call)| call.is_leased));
+        let renewals = Vec::from_iter(renewals.into_iter().map(|((_, shard), it)| (shard, renewal_for(it))));
+        let commits = in_line().filter(|call| !call.is_leased);
         let hold_of = |call: &Call| {
             let shard = self.cluster.as_ref()?.shard_of(&call.wire.topic, &call.wire.channel)?;
             self.hold_by_token(shard, call.token())
@@ -126,9 +141,15 @@ impl Machine {
         for hold in Vec::from_iter(commits.filter_map(|call| hold_of(call))) {
             self.extend_if_due(now, hold);
         }
+        renewals.into_iter().for_each(|(shard, renewal)| self.enqueue(now, shard, renewal));
     }
 
-    /// Call only while a commit of the hold waits in a line.
+    fn open_shard_of(&self, call: &Call) -> Option<ShardId> {
+        let shard = self.cluster.as_ref()?.shard_of(&call.wire.topic, &call.wire.channel)?;
+        matches!(self.sessions.get(&shard)?.state(), State::Open(_)).then_some(shard)
+    }
+
+    /// Call only while a call of the hold waits in a line.
     pub(super) fn extend_if_due(&mut self, now: Instant, id: HoldId) {
         if let Some(extend) = self.loans.get_mut(&id).and_then(|terms| terms.stand_in_for_commit(now)) {
             let hold = self.hold(id);

@@ -229,7 +229,7 @@ impl Machine {
             self.stuck_sweeps = 0;
             self.connections.explore(self.cluster.as_deref(), &mut self.agenda);
         }
-        self.extend_waiting_loans(now);
+        self.keep_waiting_holds(now);
         self.sweep_members(now);
         self.ask_for_token(now);
         self.has_asked = false;

@@ -1,8 +1,8 @@
 //! A query's place among its client's calls, and whom a refusal blocks.
 
-use runnel_client_core::{CallId, HoldOperation, Operation, Sender, Start};
-use runnel_proto::Code;
+use runnel_client_core::{CallId, HoldOperation, LeaseOperation, Operation, Sender, Start};
 use runnel_proto::wire::{self, Follow, Followed, answer, call};
+use runnel_proto::{Code, Token};
 
 use crate::stage::{DEADLINE_MS, NOTHING, SESSION, Stage, at, config, refused};
 
@@ -215,6 +215,26 @@ fn after_a_failover_a_hold_comes_back_at_once_and_delivers_unless_its_own_failur
         stage.deliver(2, [2]);
         assert_eq!(stage.machine.buffered(hold), delivered);
     }
+}
+
+#[test]
+fn a_lease_is_renewed_for_as_long_as_its_commit_waits_for_a_read() {
+    let mut stage = open();
+    read(&mut stage);
+    stage.call(Operation::Leased(
+        "chat".into(),
+        Token(7),
+        LeaseOperation::Hold(HoldOperation::Commit(at(1))),
+    ));
+    assert_eq!(sent(&mut stage), ["Read", "Follow"]);
+    stage.answer(1, 3, answer::Kind::Followed(Followed::default().into()));
+    stage.wait(1_000);
+    let mut renewals = sent(&mut stage);
+    renewals.dedup();
+    assert_eq!(renewals, ["Follow"]);
+    stage.answer(1, 2, page());
+    stage.wait(1_000);
+    assert_eq!(sent(&mut stage), ["Commit"]);
 }
 
 #[test]

@@ -357,6 +357,19 @@ fn is_borrowed(stage: &mut Stage, offer: &wire::Offer) -> bool {
 }
 
 #[test]
+fn a_loan_is_extended_while_its_failure_waits_for_a_read() {
+    use runnel_client_core::{Operation, Start};
+    let (mut stage, _, hold) = lent();
+    stage.call_hold(hold, HoldOperation::Extend(Duration::from_secs(2)));
+    stage.answer(1, 4, done());
+    stage.call(Operation::Read("chat".into(), Start::Oldest, 0));
+    stage.call_hold(hold, HoldOperation::Fail);
+    stage.calls();
+    stage.wait(1_500);
+    assert!(matches!(stage.calls()[..], [wire::Call { kind: Some(call::Kind::Extend(_)), .. }]));
+}
+
+#[test]
 fn a_loan_is_extended_for_as_long_as_its_commit_waits_for_a_read() {
     use runnel_client_core::{Operation, Start};
     let (mut stage, _, hold) = lent();
