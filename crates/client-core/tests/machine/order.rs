@@ -211,7 +211,7 @@ fn after_a_failover_a_hold_comes_back_at_once_and_delivers_unless_its_own_failur
         assert_eq!(sent(&mut stage), ["Read"]);
         stage.elect(2, 2);
         assert_eq!(sent(&mut stage), ["Read", "Reattach"]);
-        stage.answer(2, 3, crate::stage::held(crate::stage::TOKEN, 0));
+        stage.answer(2, 3, crate::stage::held(5, 0));
         stage.deliver(2, [2]);
         assert_eq!(stage.machine.buffered(hold), delivered);
     }
