@@ -42,6 +42,8 @@ use crate::{Config, Error, WorkerTimes};
 
 /// How often the things are done that are in no hurry.
 const HOUSEKEEPING: Duration = Duration::from_millis(250);
+/// A little less than a tick. Fast clients can fill a narrow link for a second in that time.
+const LINK_QUEUES_PERIOD: Duration = Duration::from_millis(20);
 
 /// What other threads have for the control step.
 enum News {
@@ -79,6 +81,7 @@ struct Engine<'scope, 'env> {
     put_off_at: Option<Instant>,
     syncs_seen: u64,
     housekeeping_due: Instant,
+    link_queues_due: Instant,
     /// How often several workers have been paused, and for how long in all.
     pauses: u64,
     time_paused: Duration,
@@ -237,6 +240,7 @@ pub fn run(
                 put_off_at: None,
                 syncs_seen: 0,
                 housekeeping_due: Instant::now(),
+                link_queues_due: Instant::now(),
                 pauses: 0,
                 time_paused: Duration::ZERO,
                 stages: Stages::default(),
@@ -327,6 +331,10 @@ impl Engine<'_, '_> {
         let had_several = paused.workers.len() > 1;
         paused.collect_workers();
         let now = self.take_input(paused)?;
+        if now >= self.link_queues_due {
+            self.link_queues_due = now + LINK_QUEUES_PERIOD;
+            paused.shared.network.report_link_queues(&mut paused.shared.broker);
+        }
         // After a pause of the process, connections would seem silent that have only not been looked at.
         if had_several && now >= self.housekeeping_due + 3 * HOUSEKEEPING {
             self.housekeeping_due = now + HOUSEKEEPING;

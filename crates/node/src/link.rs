@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 use bytes::{Buf, Bytes, BytesMut};
 use mio::net::TcpStream;
 use parking_lot::Mutex;
-use runnel_shard::context::PacketCounts;
+use runnel_shard::context::{PacketCounts, QueueSample};
 use runnel_tls::Credentials;
 use rustls::ClientConnection;
 use socket2::{Domain, Socket, Type};
@@ -289,6 +289,22 @@ impl Outlet {
 
     #[cfg(not(target_os = "linux"))]
     pub fn packet_counts(&self) -> Option<PacketCounts> {
+        None
+    }
+
+    /// How much waits to be sent, if the socket has not taken it all. Only Linux tells how fast that goes.
+    #[cfg(target_os = "linux")]
+    pub fn queue(&self) -> Option<QueueSample> {
+        let waiting = Some(self.unsent.lock().bytes as u64).filter(|&bytes| bytes != 0)?;
+        let info = self.tcp_info().filter(|info| info.tcpi_bytes_acked != 0)?;
+        Some(QueueSample {
+            unsent: waiting + u64::from(info.tcpi_notsent_bytes),
+            acknowledged: info.tcpi_bytes_acked,
+        })
+    }
+
+    #[cfg(not(target_os = "linux"))]
+    pub fn queue(&self) -> Option<QueueSample> {
         None
     }
 

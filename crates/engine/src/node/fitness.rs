@@ -19,7 +19,7 @@ use runnel_cluster::placement::REPLICAS;
 use runnel_model::config::STALL;
 use runnel_model::time::Instant;
 use runnel_proto::NodeId;
-use runnel_shard::context::{PacketCounts, Peer, SyncTimes};
+use runnel_shard::context::{PacketCounts, Peer, QueueSample, SyncTimes};
 
 use super::Node;
 use super::input_wait::{InputWait, WorkerDelays};
@@ -83,6 +83,13 @@ impl Node {
         if let Some(peer) = self.view.peers.all.get_mut(&node) {
             peer.loss.observe(counts, self.now);
         }
+    }
+
+    /// Takes the queue of the main connection to each peer. Call it about once a tick.
+    pub fn set_link_queues(&mut self, sample_of: impl Fn(NodeId) -> Option<QueueSample>) {
+        let (peers, now) = (&mut self.view.peers, self.now);
+        peers.all.iter_mut().for_each(|(&node, peer)| peer.queue.observe(sample_of(node), now));
+        peers.has_congestion = peers.all.values().any(|peer| peer.queue.is_congested(now));
     }
 
     /// Takes what the driver has measured. Call it about ten times a second.

@@ -236,6 +236,11 @@ impl Network {
         }
     }
 
+    /// Tells the broker how much waits on each link to another node.
+    pub fn report_link_queues(&self, broker: &mut Node) {
+        broker.set_link_queues(|node| self.link_to(node, Lane::Main)?.outlet.queue());
+    }
+
     pub(super) fn link_to(&self, node: NodeId, lane: Lane) -> Option<&PeerLink> {
         self.peers.get(&(node, lane))?.links.first()
     }

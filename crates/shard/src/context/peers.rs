@@ -12,6 +12,7 @@ use runnel_model::time::Instant;
 use runnel_proto::NodeId;
 
 use super::link_loss::LinkLoss;
+use super::link_queue::LinkQueue;
 use super::timing::{Lateness, RoundTrips};
 
 /// Heartbeats are late if none that was sent within this long has been echoed. On a quick link an echo takes two heartbeats.
@@ -32,6 +33,7 @@ pub struct Peer {
     pub is_suspected: bool,
     pub round_trips: RoundTrips,
     pub loss: LinkLoss,
+    pub queue: LinkQueue,
     /// The newest of this node's heartbeats that it has echoed.
     echoed: Instant,
     /// This node's next heartbeat must ask for an answer at once.
@@ -126,6 +128,8 @@ pub struct Peers {
     pub check_heartbeats: bool,
     /// Some shard may have come to have newer topics, which the control group's leader must look into.
     pub check_topics: bool,
+    /// Some link was congested when the driver last looked.
+    pub has_congestion: bool,
 }
 
 impl Peers {

@@ -24,7 +24,7 @@ use super::binder::Binder;
 use super::bindings::Binding;
 use super::deferred::DeferredCall;
 use super::deletes::{check_delete, finishes_deletion, is_for_removal};
-use super::intake::{Leave, check_intake, subject_of, take_share};
+use super::intake::{Leave, check_intake, is_too_heavy, subject_of, take_share};
 use super::reporters::check_reports;
 use super::rights::{check_rights, check_room, check_room_to_wait};
 use super::stored_commits::check_commit;
@@ -507,6 +507,14 @@ impl Leading<'_> {
         action: Action,
         unpaid: Option<Code>,
     ) -> Result<(), Error> {
+        if let Action::Send(bytes) | Action::Append(bytes) = action
+            && self.cx.view.peers.has_congestion
+            && is_too_heavy(bytes.len(), self.binding(reply_to).unapplied, &self.cx)
+            && matches!(call.kind, Some(call::Kind::Send(_) | call::Kind::Append(_)))
+        {
+            self.cx.term.evidence.send_shed(self.cx.now);
+            return self.cx.shed(Code::Overloaded);
+        }
         self.check_load(reply_to, call)?;
         let has_messages = matches!(action, Action::Send(_) | Action::Append(_));
         let previous = if has_messages { call.previous } else { 0 };

@@ -4,7 +4,8 @@
 use prost::Message;
 use runnel_model::channel::{Key, Producer};
 use runnel_model::command::{Action, Change};
-use runnel_model::ids::{ConnectionId, SubjectId, TopicId};
+use runnel_model::config::SILENCE;
+use runnel_model::ids::{ConnectionId, ReplicaId, SubjectId, TopicId};
 use runnel_model::message::{Stored, size_with_name};
 use runnel_model::storage::{INDEX_ENTRY_BYTES, unread_key_bytes};
 use runnel_proto::wire::{Call, Payer, Topic, call};
@@ -22,6 +23,8 @@ pub const LOCATION_BYTES: u64 = 16;
 const PRODUCER_BYTES: u64 = 32;
 /// About what a call takes to upload, beside its messages and its channel's name.
 const UPLOAD_BYTES: u64 = 128;
+/// What one session may have on its way through a shard's log while the links are congested.
+const CONGESTED_BYTES: usize = 32 << 10;
 /// Room for the two largest records of two trims.
 const MAX_TRIM_HEADROOM: u64 = 4 << 20;
 
@@ -102,6 +105,22 @@ pub fn check_intake(cx: &mut LeaderContext) -> Result<(), Error> {
         return cx.shed(Code::Overloaded);
     }
     Ok(())
+}
+
+/// Whether a send of so many bytes must leave congested links to others. Its session has `unapplied` calls on their way.
+#[inline]
+pub fn is_too_heavy(bytes: usize, unapplied: usize, cx: &LeaderContext) -> bool {
+    cx.view.peers.has_congestion && bytes * (unapplied + 1) > CONGESTED_BYTES && needs_congested_link(cx)
+}
+
+/// Whether the shard has no majority without a congested link. So one follower that is slow or catching up slows nobody.
+#[cold]
+fn needs_congested_link(cx: &LeaderContext) -> bool {
+    let voters = &cx.state.summary.voters;
+    let peers = voters.iter().filter_map(|&id| cx.view.peers.all.get(&ReplicaId(id).node()));
+    let (congested, others): (Vec<_>, Vec<_>) = peers.partition(|peer| peer.queue.is_congested(cx.now));
+    let free = others.into_iter().filter(|peer| peer.heard_within(cx.now, SILENCE)).count();
+    !congested.is_empty() && 2 * (1 + free) <= voters.len()
 }
 
 /// Call before an append is encoded, so that a refusal costs little.

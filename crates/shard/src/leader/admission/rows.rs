@@ -16,7 +16,7 @@ use runnel_proto::wire::Call;
 use runnel_proto::{Error, ShardId};
 use smallvec::SmallVec;
 
-use super::intake::{Leave, take_share};
+use super::intake::{Leave, is_too_heavy, take_share};
 use super::rights::check_rights;
 use super::target::topic_of_channel;
 use crate::context::Deadline;
@@ -143,6 +143,7 @@ impl Leading<'_> {
             && !self.parts.waiting_room.has_line_of(from)
             && message_bytes(body, &[]) <= topic.max_message_bytes as usize
             && !cx.proposals.is_overloaded(cx.state, cx.view)
+            && !is_too_heavy(body.len(), binding.unapplied, cx)
             && !cx.lacks_headroom()
             && !cx.quotas.room.may_lack_headroom()
             && self.parts.binder.stands_for(handle, channel);
