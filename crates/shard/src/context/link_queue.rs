@@ -10,6 +10,7 @@ use runnel_model::time::Instant;
 
 /// A link is congested while its queue would take longer than this.
 const LONG_WAIT: Duration = Duration::from_millis(200);
+const NARROWNESS_LINGERS: Duration = Duration::from_secs(2);
 /// The pace is of about this much of the latest time with a queue.
 const PACE_MEMORY: Duration = Duration::from_secs(1);
 
@@ -27,6 +28,7 @@ pub struct LinkQueue {
     /// Since when there has been a queue, and what had been acknowledged by then.
     began: Option<(Instant, u64)>,
     congested_until: Instant,
+    narrow_until: Instant,
 }
 
 impl LinkQueue {
@@ -40,6 +42,7 @@ impl LinkQueue {
         let (span, sent) = (now.since(since), acknowledged - before);
         if unsent as f64 * span.as_secs_f64() > sent as f64 * LONG_WAIT.as_secs_f64() {
             self.congested_until = now + 2 * HEARTBEAT;
+            self.narrow_until = now + NARROWNESS_LINGERS;
         }
         if span >= PACE_MEMORY {
             self.began = Some((since + span / 2, before + sent / 2));
@@ -49,6 +52,11 @@ impl LinkQueue {
     #[inline]
     pub fn is_congested(&self, now: Instant) -> bool {
         now < self.congested_until
+    }
+
+    /// Whether it has been congested lately, and so has nothing to spare.
+    pub fn is_narrow(&self, now: Instant) -> bool {
+        now < self.narrow_until
     }
 }
 

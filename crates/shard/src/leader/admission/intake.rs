@@ -4,7 +4,7 @@
 use prost::Message;
 use runnel_model::channel::{Key, Producer};
 use runnel_model::command::{Action, Change};
-use runnel_model::config::SILENCE;
+use runnel_model::config::STALL;
 use runnel_model::ids::{ConnectionId, ReplicaId, SubjectId, TopicId};
 use runnel_model::message::{Stored, size_with_name};
 use runnel_model::storage::{INDEX_ENTRY_BYTES, unread_key_bytes};
@@ -113,14 +113,15 @@ pub fn is_too_heavy(bytes: usize, unapplied: usize, cx: &LeaderContext) -> bool 
     cx.view.peers.has_congestion && bytes * (unapplied + 1) > CONGESTED_BYTES && needs_congested_link(cx)
 }
 
-/// Whether the shard has no majority without a congested link. So one follower that is slow or catching up slows nobody.
+/// Whether a follower's link is congested, and the shard has no majority without narrow ones. So one follower that is slow or catching
+/// up slows nobody. If all links are narrow, the worst sets the pace, since its queue would otherwise grow by every difference.
 #[cold]
 fn needs_congested_link(cx: &LeaderContext) -> bool {
     let voters = &cx.state.summary.voters;
     let peers = voters.iter().filter_map(|&id| cx.view.peers.all.get(&ReplicaId(id).node()));
-    let (congested, others): (Vec<_>, Vec<_>) = peers.partition(|peer| peer.queue.is_congested(cx.now));
-    let free = others.into_iter().filter(|peer| peer.heard_within(cx.now, SILENCE)).count();
-    !congested.is_empty() && 2 * (1 + free) <= voters.len()
+    let heard = || peers.clone().filter(|peer| peer.heard_within(cx.now, STALL));
+    let wide = heard().filter(|peer| !peer.queue.is_narrow(cx.now)).count();
+    heard().any(|peer| peer.queue.is_congested(cx.now)) && 2 * (1 + wide) <= voters.len()
 }
 
 /// Call before an append is encoded, so that a refusal costs little.
