@@ -302,10 +302,12 @@ impl DiskRoom {
     /// How much one token's subject may have stored, or `None` while the disk holds less than that in all.
     ///
     /// It is eight times the room that is left, so whoever has stored most is refused first. The last half of a
-    /// threshold does not count, and is kept for subjects that have stored less than an eighth of it.
+    /// threshold does not count, and is kept for subjects that have stored less than an eighth of it. That margin has the whole
+    /// room for a merge, which would otherwise make the disk nearly full for everybody while it runs.
     pub fn subject_share(&self) -> Option<u64> {
         let left = self.above(self.room.threshold_bytes);
-        let share = left.saturating_sub(self.room.threshold_bytes / 2).saturating_mul(8).max(left / 8);
+        let margin = self.room.threshold_bytes.midpoint(self.room.merge_bytes);
+        let share = left.saturating_sub(margin).saturating_mul(8).max(left / 8);
         let stored = self.room.segment_bytes.max(self.room.spaces.iter().map(|(_, bytes)| bytes).sum());
         (share < stored).then_some(share)
     }
@@ -363,6 +365,22 @@ impl DiskRoom {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_merge_beside_a_subject_that_has_stored_its_share_leaves_the_disk_short_of_full() {
+        let (threshold_bytes, merge_bytes) = (768 << 20, 512 << 20);
+        let (mut room, mut stored) = (DiskRoom::default(), 0);
+        let free_beside = |stored: u64| (3_000 << 20) - stored;
+        while room.subject_share().is_none_or(|share| stored < share) {
+            stored += 1 << 20;
+            let (free_bytes, segment_bytes) = (free_beside(stored), stored);
+            room.reported(
+                Room { free_bytes, threshold_bytes, merge_bytes, segment_bytes, ..Room::default() },
+                0,
+            );
+        }
+        assert!(free_beside(stored) - merge_bytes > threshold_bytes + (128 << 20));
+    }
 
     #[test]
     fn workers_together_use_no_more_than_the_headroom() {
