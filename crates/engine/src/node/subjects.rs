@@ -30,6 +30,8 @@ pub struct Subjects {
     counted: Vec<(ShardId, u64, u32)>,
     is_counting: bool,
     have_leaders_changed: bool,
+    /// At some tick since the last report, no finished count was of just the shards that the node led.
+    has_recounted: bool,
     /// The connections of the subjects that have a quota of them. Some may have ended.
     connections: Map<SubjectId, Vec<(ConnectionId, ClientId)>>,
     /// With so many subjects in `connections`, those that have none left are removed.
@@ -60,9 +62,7 @@ impl Node {
         self.settle_tabs();
         if !is_idle {
             let report = self.ledger().lock().report(max_readings(self.view.cluster.members.len()));
-            let Subjects { counted, is_counting, have_leaders_changed, .. } = &self.subjects;
-            let is_recounting =
-                *is_counting && *have_leaders_changed || !self.shards_to_count().eq(counted.iter().copied());
+            let is_recounting = std::mem::take(&mut self.subjects.has_recounted);
             let report = QuotaReport { is_recounting, ..report };
             match self.aggregating_seat() {
                 seat if seat == self.view.node => self.quota_report_arrived(seat, &report),
@@ -121,6 +121,9 @@ impl Node {
     }
 
     fn tick_count(&mut self, is_disk_short: bool) {
+        let have_leaders_changed = !self.shards_to_count().eq(self.subjects.counted.iter().copied());
+        self.subjects.has_recounted |=
+            have_leaders_changed || self.subjects.is_counting && self.subjects.have_leaders_changed;
         if self.subjects.is_counting {
             if self.workers.shards().filter_map(Shard::leader).any(|leader| leader.is_counting_stored()) {
                 return;
@@ -132,7 +135,6 @@ impl Node {
                 self.subjects.next_report_at = self.now;
             }
         }
-        let have_leaders_changed = !self.shards_to_count().eq(self.subjects.counted.iter().copied());
         if self.ledger().lock().stored.review(is_disk_short, have_leaders_changed, self.now) {
             self.subjects.counted = self.shards_to_count().collect();
             self.subjects.is_counting = true;

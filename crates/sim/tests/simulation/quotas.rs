@@ -109,43 +109,53 @@ fn stored_bytes_are_the_cluster_s_and_survive_failovers_moves_and_restarts() {
     });
 }
 
+/// A subject is at its quota when `fault` comes, and every count then takes 6 s. The subject must stay refused until it deletes.
+fn recount_slowly(fault: impl Fn(&mut World)) {
+    let setup = |seed| Setup { shards: 6, config: with_short_memory(seed).config, ..Setup::plain(3, seed) };
+    play_so_often(1, setup, |world, client| {
+        set_quota(world, client, TopicChange { quota_stored_bytes: Some(10_000), ..TopicChange::default() });
+        let channels = world.one_in_each_shard("everywhere");
+        channels.iter().for_each(|channel| sent_as(world, client, ALICE, channel, 1_500).unwrap());
+        // Each topic takes a count one more read.
+        for name in (0..60).map(|number| format!("t{number}")) {
+            world
+                .ask(client, Operation::CreateTopic(TopicChange { name, ..TopicChange::default() }))
+                .unwrap();
+        }
+        world.run_for(seconds(5));
+        world.node_ids().into_iter().for_each(|node| world.slow_sweeps(node, Duration::from_millis(100)));
+        fault(world);
+        for step in 0..120 {
+            let down = Vec::from_iter(world.node_ids().into_iter().filter(|&it| world.status(it).is_none()));
+            down.into_iter().filter(|_| step == 16).for_each(|node| world.start(node));
+            world.run_for(Duration::from_millis(250));
+            let outcome = sent_as(world, client, ALICE, &channels[step % channels.len()], 1_000);
+            assert_eq!(outcome, REFUSED, "the quota is passed at step {step}");
+        }
+        let delete =
+            world.call(client, &channels[0], None, |channel| Operation::Delete { channel, force: true });
+        world.outcome(delete).unwrap();
+        world.run_for(seconds(20));
+        assert_eq!(sent_as(world, client, ALICE, &channels[1], 1_000), Ok(()));
+    });
+}
+
 #[test]
 fn stored_bytes_stay_counted_while_new_leaders_count_slowly() {
-    for victim in [A, B] {
-        let setup =
-            |seed| Setup { shards: 6, config: with_short_memory(seed).config, ..Setup::plain(3, seed) };
-        play_so_often(1, setup, |world, client| {
-            set_quota(
-                world,
-                client,
-                TopicChange { quota_stored_bytes: Some(10_000), ..TopicChange::default() },
-            );
-            let channels = world.one_in_each_shard("everywhere");
-            channels.iter().for_each(|channel| sent_as(world, client, ALICE, channel, 1_500).unwrap());
-            // Each topic takes a count one more read.
-            for name in (0..60).map(|number| format!("t{number}")) {
-                world
-                    .ask(client, Operation::CreateTopic(TopicChange { name, ..TopicChange::default() }))
-                    .unwrap();
-            }
-            world.run_for(seconds(5));
-            world.node_ids().into_iter().for_each(|node| world.slow_sweeps(node, Duration::from_millis(100)));
-            world.kill(victim);
-            for step in 0..120 {
-                if step == 16 {
-                    world.start(victim);
-                }
-                world.run_for(Duration::from_millis(250));
-                let channel = &channels[step % channels.len()];
-                assert_eq!(sent_as(world, client, ALICE, channel, 1_000), REFUSED, "at step {step}");
-            }
-            let delete =
-                world.call(client, &channels[0], None, |channel| Operation::Delete { channel, force: true });
-            world.outcome(delete).unwrap();
-            world.run_for(seconds(20));
-            assert_eq!(sent_as(world, client, ALICE, &channels[1], 1_000), Ok(()));
-        });
+    for node in [A, B] {
+        recount_slowly(|world| world.kill(node));
+        recount_slowly(|world| world.stop(node));
     }
+}
+
+/// A known issue: the totals are only in the nodes' memory.
+#[test]
+#[should_panic(expected = "the quota is passed")]
+fn stored_bytes_stay_counted_through_a_restart_of_all_nodes() {
+    recount_slowly(|world| {
+        [A, B, C].into_iter().for_each(|node| world.kill(node));
+        [A, B, C].into_iter().for_each(|node| world.start(node));
+    });
 }
 
 #[test]

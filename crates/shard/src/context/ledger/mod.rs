@@ -24,7 +24,7 @@ use std::mem::{replace, take};
 use std::time::Duration;
 
 use runnel_cluster::peer::{Meter, MeterReading, QuotaReport, QuotaTotals, Resource};
-use runnel_cluster::quotas::{BURST, Debt, STORED_RETRY_AFTER, TOTAL_LIFETIME, at_quota};
+use runnel_cluster::quotas::{BURST, Debt, REPORT_PERIOD, STORED_RETRY_AFTER, TOTAL_LIFETIME, at_quota};
 use runnel_model::ids::{Map, SubjectId, TopicId};
 use runnel_model::time::Instant;
 use runnel_proto::wire::{Cluster, Quota};
@@ -141,7 +141,10 @@ impl Ledger {
     fn check_stored(&mut self, terms: &Terms, stock: Stock, bytes: u64, now: Instant) -> Result<u64, Error> {
         let Some(limit) = terms.limit(resource_of(stock)) else { return Ok(u64::MAX) };
         self.stored.note_quota();
-        let wanted = self.account(limit, now).elsewhere + self.stored.level(&limit.meter) + bytes;
+        let &mut Account { elsewhere, total: (total, told_at), .. } = self.account(limit, now);
+        // Only the seat knows whether bytes that have left this node's count have gone, or have moved with their shard.
+        let floor = if now < told_at + 2 * REPORT_PERIOD { total } else { 0 };
+        let wanted = floor.max(elsewhere + self.stored.level(&limit.meter)) + bytes;
         if wanted > limit.amount / 2 {
             self.is_near_stored_quota = true;
             self.stored.hurry_for(&limit.meter, limit.amount.saturating_sub(wanted), now);
