@@ -199,6 +199,28 @@ fn a_channel_whose_hold_has_not_fitted_in_memory_is_lent() {
 }
 
 #[test]
+fn the_hold_of_a_large_record_comes_back_to_a_node_that_is_nearly_full() {
+    play_with(MEMORY, |world, client| {
+        let large = channels_with_many_producers(world, client, 1).remove(0);
+        let latecomer = world.add_client();
+        let (attach, _) = world.attach(latecomer, &large, GROUP);
+        world.outcome(attach).unwrap();
+        let is_held = |channel: &&Subject| {
+            let (attach, _) = world.attach(client, channel, GROUP);
+            world.outcome(attach).is_ok()
+        };
+        let ordinary = channels(2_000, 255).iter().take_while(is_held).count() as u64;
+        let holds = |world: &World| world.counter(B, "holds") + world.counter(C, "holds");
+        [B, C].into_iter().for_each(|node| world.stall_requests(latecomer, node));
+        world.kill(A);
+        world.run_until("the others are back", seconds(10), |world| holds(world) == ordinary);
+        world.unstall(latecomer);
+        world.run_for(seconds(10));
+        assert_eq!((holds(world), world.losses_told(latecomer).len()), (ordinary + 1, 0));
+    });
+}
+
+#[test]
 fn the_holds_of_many_groups_pay_for_their_record_once() {
     play_with(MEMORY, |world, client| {
         let change = add_groups(world, client);

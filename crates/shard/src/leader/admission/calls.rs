@@ -607,7 +607,8 @@ impl Leading<'_> {
         let window = if window == 0 { limits::DEFAULT_WINDOW } else { window.min(limits::MAX_WINDOW) };
         let is_lease = matches!(kind, call::Kind::Lease(_));
         let slot = self.cx.state.table.pin(target.key);
-        Wanted { slot, group: target.group, window, deadline, is_lease, is_forbidden: false }
+        let is_return = matches!(kind, call::Kind::Reattach(_));
+        Wanted { slot, group: target.group, window, deadline, is_lease, is_return, is_forbidden: false }
     }
 
     fn ask_to_join(

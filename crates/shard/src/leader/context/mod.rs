@@ -184,14 +184,15 @@ impl LeaderContext<'_> {
     }
 
     /// Brings what a hold or a follow is `charged` up to the `bytes` that it now takes, to within a quarter. Says whether it may stay.
+    /// One that `is_return` has been accepted at its present size, by an earlier leader.
     #[inline]
-    pub fn recharge(&mut self, pinner: Pinner, charged: &mut u32, bytes: usize) -> bool {
+    pub fn recharge(&mut self, pinner: Pinner, charged: &mut u32, bytes: usize, is_return: bool) -> bool {
         let before = *charged as usize;
         if bytes.abs_diff(before) <= before / 4 {
             return true;
         }
-        let fits =
-            bytes < before || self.has_room_to_pin(pinner.subject, Pin::for_size(bytes), bytes - before);
+        let pin = if is_return { Pin::Accepted } else { Pin::for_size(bytes) };
+        let fits = bytes < before || self.has_room_to_pin(pinner.subject, pin, bytes - before);
         self.local.clients.count_pinned(pinner, bytes as isize - before as isize);
         *charged = bytes as u32;
         fits

@@ -22,6 +22,8 @@ pub struct Wanted {
     pub deadline: Option<u32>,
     /// The leader keeps nothing for a lease, and only says where it stands.
     pub is_lease: bool,
+    /// The call is a `reattach`.
+    pub is_return: bool,
     /// The call is a retry, and the client's access token no longer grants the channel. Nothing is delivered to it.
     pub is_forbidden: bool,
 }

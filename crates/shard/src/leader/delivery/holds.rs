@@ -359,7 +359,7 @@ impl Holds {
 
         let held = record.to_held(cursor);
         cx.answer(reply_to.connection, reply_to.number, answer::Kind::Held(held));
-        if self.recharge(id, cx) {
+        if self.recharge(id, wanted.is_return && found.is_none(), cx) {
             self.watch_for_abandonment(id, record, cx);
             self.wake(id, record, cx);
         }
@@ -367,17 +367,22 @@ impl Holds {
 
     /// Charges a hold for what it takes now, and says whether that fits. A channel's oldest hold pays for the record.
     #[inline]
-    fn charge(&mut self, id: HoldId, cx: &mut LeaderContext) -> bool {
+    fn charge(&mut self, id: HoldId, is_return: bool, cx: &mut LeaderContext) -> bool {
         let hold = self.hold_mut(id);
         let for_record = if hold.next == NONE { cx.state.table.slot_bytes(hold.slot) } else { 0 };
-        cx.recharge(cx.local.clients.pinner(hold.connection), &mut hold.charged, HOLD_BYTES + for_record)
+        cx.recharge(
+            cx.local.clients.pinner(hold.connection),
+            &mut hold.charged,
+            HOLD_BYTES + for_record,
+            is_return,
+        )
     }
 
     /// Charges a hold, and ends it if its subject has no memory left. Says whether it goes on.
     /// A loan always does, since only its deadline gives the channel back to its pool.
     #[inline]
-    fn recharge(&mut self, id: HoldId, cx: &mut LeaderContext) -> bool {
-        let goes_on = self.charge(id, cx) || self.loans.contains(id);
+    fn recharge(&mut self, id: HoldId, is_return: bool, cx: &mut LeaderContext) -> bool {
+        let goes_on = self.charge(id, is_return, cx) || self.loans.contains(id);
         if !goes_on {
             self.end(id, Some(Code::LimitReached), cx);
         }
@@ -388,14 +393,14 @@ impl Holds {
     #[inline]
     pub fn recharge_record(&mut self, slot: SlotId, cx: &mut LeaderContext) {
         if let Some(oldest) = self.on(&cx.state.table, slot).last() {
-            self.recharge(oldest, cx);
+            self.recharge(oldest, false, cx);
         }
     }
 
     /// Has the channel's next hold pay for the record, once one has ended.
     fn pass_record_on(&mut self, ended: &Hold, cx: &mut LeaderContext) {
         if let Some(oldest) = self.on(&cx.state.table, ended.slot).last() {
-            self.charge(oldest, cx);
+            self.charge(oldest, false, cx);
         }
     }
 

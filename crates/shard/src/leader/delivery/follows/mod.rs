@@ -174,7 +174,7 @@ impl Follows {
         let Follow { slot, deadline, current_at, .. } = *follow;
         // The follows of one channel share its record. One more pin may be that of this follow's query.
         let share = cx.state.table.slot_bytes(slot) / (cx.state.table.pins(slot) - 1).max(1);
-        if !cx.recharge(follow.reply_to.pinner(), &mut follow.charged, FOLLOW_BYTES + share) {
+        if !cx.recharge(follow.reply_to.pinner(), &mut follow.charged, FOLLOW_BYTES + share, false) {
             return self.refuse(id, lacks_memory(Code::Overloaded), cx);
         }
         let record = cx.state.record(slot);
