@@ -292,19 +292,20 @@ impl Outlet {
         None
     }
 
-    /// How much waits to be sent, if the socket has not taken it all. Only Linux tells how fast that goes.
+    /// How much waits to be sent, if the socket has not taken it all or that `is_wanted` anyway. Only Linux tells how fast that goes.
     #[cfg(target_os = "linux")]
-    pub fn queue(&self) -> Option<QueueSample> {
-        let waiting = Some(self.unsent.lock().bytes as u64).filter(|&bytes| bytes != 0)?;
+    pub fn queue(&self, is_wanted: bool) -> Option<QueueSample> {
+        let waiting = Some(self.unsent.lock().bytes as u64).filter(|&bytes| bytes != 0 || is_wanted)?;
         let info = self.tcp_info().filter(|info| info.tcpi_bytes_acked != 0)?;
         Some(QueueSample {
             unsent: waiting + u64::from(info.tcpi_notsent_bytes),
             acknowledged: info.tcpi_bytes_acked,
+            is_full: waiting != 0,
         })
     }
 
     #[cfg(not(target_os = "linux"))]
-    pub fn queue(&self) -> Option<QueueSample> {
+    pub fn queue(&self, _is_wanted: bool) -> Option<QueueSample> {
         None
     }
 

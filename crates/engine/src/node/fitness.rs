@@ -85,10 +85,13 @@ impl Node {
         }
     }
 
-    /// Takes the queue of the main connection to each peer. Call it about once a tick.
-    pub fn set_link_queues(&mut self, sample_of: impl Fn(NodeId) -> Option<QueueSample>) {
+    /// Takes the queue of the main connection to each peer, if that is full or the flag asks for it. Call it about once a tick.
+    pub fn set_link_queues(&mut self, sample_of: impl Fn(NodeId, bool) -> Option<QueueSample>) {
         let (peers, now) = (&mut self.view.peers, self.now);
-        peers.all.iter_mut().for_each(|(&node, peer)| peer.queue.observe(sample_of(node), now));
+        peers
+            .all
+            .iter_mut()
+            .for_each(|(&node, peer)| peer.queue.observe(|is_wanted| sample_of(node, is_wanted), now));
         peers.has_congestion = peers.all.values().any(|peer| peer.queue.is_congested(now));
     }
 

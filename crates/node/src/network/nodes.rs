@@ -238,7 +238,7 @@ impl Network {
 
     /// Tells the broker how much waits on each link to another node.
     pub fn report_link_queues(&self, broker: &mut Node) {
-        broker.set_link_queues(|node| self.link_to(node, Lane::Main)?.outlet.queue());
+        broker.set_link_queues(|node, is_wanted| self.link_to(node, Lane::Main)?.outlet.queue(is_wanted));
     }
 
     pub(super) fn link_to(&self, node: NodeId, lane: Lane) -> Option<&PeerLink> {

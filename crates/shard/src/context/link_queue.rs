@@ -1,8 +1,10 @@
 //! Whether what this node sends to another waits long for the link.
 //!
 //! Heartbeats, votes and confirmations wait in the same queue as entries. A leader that fills it for seconds looks dead, so it
-//! [refuses heavy senders](crate::leader) while it has no majority without such links.
+//! [refuses heavy senders](crate::leader) while it has no majority without such links. And it feeds followers that lag only as much
+//! as keeps the queue short.
 
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use runnel_model::config::HEARTBEAT;
@@ -11,16 +13,20 @@ use runnel_model::time::Instant;
 /// A link is congested while its queue would take longer than this.
 const LONG_WAIT: Duration = Duration::from_millis(200);
 const NARROWNESS_LINGERS: Duration = Duration::from_secs(2);
+/// So much may always wait for a link while followers are fed.
+const LEAST_FEED_BYTES: u64 = 1 << 20;
 /// The pace is of about this much of the latest time with a queue.
 const PACE_MEMORY: Duration = Duration::from_secs(1);
 
-/// What the driver sees of a connection whose socket takes no more.
+/// What the driver sees of a connection.
 #[derive(Clone, Copy, Debug)]
 pub struct QueueSample {
     /// The bytes that have not been sent, in the node and in the system.
     pub unsent: u64,
     /// The bytes that the other machine has acknowledged on this connection.
     pub acknowledged: u64,
+    /// The socket has not taken everything.
+    pub is_full: bool,
 }
 
 #[derive(Default)]
@@ -29,13 +35,49 @@ pub struct LinkQueue {
     began: Option<(Instant, u64)>,
     congested_until: Instant,
     narrow_until: Instant,
+    /// When the last sample was taken, and what had been acknowledged by then.
+    last: Option<(Instant, u64)>,
+    /// How much may be read back for followers until the next sample, unless the system does not tell of queues.
+    feed_limit: Option<u64>,
+    /// What all workers have read back since the last sample.
+    fed: AtomicU64,
+    fed_until: Instant,
 }
 
 impl LinkQueue {
-    /// Call about once a tick, with nothing if the socket has taken everything.
-    pub fn observe(&mut self, sample: Option<QueueSample>, now: Instant) {
+    /// Call about once a tick. `sample` may give nothing for a socket that has taken everything, unless it is given `true`.
+    pub fn observe(&mut self, sample: impl FnOnce(bool) -> Option<QueueSample>, now: Instant) {
+        if std::mem::take(self.fed.get_mut()) != 0 {
+            self.fed_until = now + PACE_MEMORY;
+        }
+        let sample = sample(now < self.fed_until);
+        self.limit_feeding(sample, now);
+        self.judge_congestion(sample.filter(|it| it.is_full), now);
+    }
+
+    fn limit_feeding(&mut self, sample: Option<QueueSample>, now: Instant) {
+        let last = std::mem::replace(&mut self.last, sample.map(|it| (now, it.acknowledged)));
+        let Some(QueueSample { unsent, acknowledged, .. }) = sample else {
+            return self.feed_limit = (now >= self.fed_until).then_some(LEAST_FEED_BYTES);
+        };
+        let in_time = last.filter(|&(at, _)| at < now).map_or(0.0, |(at, before)| {
+            acknowledged.saturating_sub(before) as f64 * LONG_WAIT.div_duration_f64(now.since(at))
+        });
+        self.feed_limit = Some((in_time as u64).max(LEAST_FEED_BYTES).saturating_sub(unsent));
+    }
+
+    /// Whether more entries may be read back for a follower behind this link.
+    pub fn may_feed(&self) -> bool {
+        self.feed_limit.is_none_or(|limit| self.fed.load(Relaxed) < limit)
+    }
+
+    pub fn count_fed(&self, bytes: u64) {
+        self.fed.fetch_add(bytes, Relaxed);
+    }
+
+    fn judge_congestion(&mut self, sample: Option<QueueSample>, now: Instant) {
         self.congested_until = Instant::ZERO;
-        let Some(QueueSample { unsent, acknowledged }) = sample else { return self.began = None };
+        let Some(QueueSample { unsent, acknowledged, .. }) = sample else { return self.began = None };
         // A new connection counts from 0.
         let began = self.began.filter(|&(_, before)| before <= acknowledged);
         let (since, before) = *self.began.insert(began.unwrap_or((now, acknowledged)));
@@ -69,10 +111,36 @@ mod tests {
         let mut queue = LinkQueue::default();
         let verdict = |tick: u64| {
             let now = Instant::from_millis(25 * tick);
-            queue.observe(Some(QueueSample { unsent: 16_000_000, acknowledged: tick * sent_in_a_tick }), now);
+            let sample =
+                QueueSample { unsent: 16_000_000, acknowledged: tick * sent_in_a_tick, is_full: true };
+            queue.observe(|_| Some(sample), now);
             queue.is_congested(now)
         };
         (1..4).map(verdict).collect()
+    }
+
+    /// How much a link has carried after a second of feeding, and the most that has waited for it, if it takes so much in a tick.
+    fn feed(bytes_in_a_tick: u64) -> (u64, u64) {
+        let (mut queue, mut unsent, mut acknowledged, mut most) = (LinkQueue::default(), 0, 0, 0);
+        for tick in 1..=40 {
+            let sample = QueueSample { unsent, acknowledged, is_full: false };
+            queue.observe(|is_wanted| is_wanted.then_some(sample), Instant::from_millis(25 * tick));
+            while queue.may_feed() {
+                queue.count_fed(1 << 19);
+                unsent += 1 << 19;
+            }
+            most = most.max(unsent);
+            let sent = unsent.min(bytes_in_a_tick);
+            (unsent, acknowledged) = (unsent - sent, acknowledged + sent);
+        }
+        (acknowledged, most)
+    }
+
+    #[test]
+    fn feeding_fills_any_link_and_keeps_a_narrow_one_s_queue_short() {
+        let ((narrow, waited), (wide, _)) = (feed(150_000), feed(30_000_000));
+        assert!(narrow == 40 * 150_000 && waited < 2_000_000, "{narrow} bytes went, and {waited} waited");
+        assert!(wide > 36 * 30_000_000);
     }
 
     #[test]

@@ -3,7 +3,7 @@
 //! Until that follower has caught up, the next fault stops the shard. So it gets whatever the three parties have to spare:
 //!
 //! - **The follower and the link** show that by their answers. Each shard has one append at a time on its way. More were
-//!   slower (journal 5000).
+//!   slower (journal 5000). All shards together keep the link's queue short.
 //! - **The leader** has time to spare unless its input waits so long that it is strained. While the shard serves without
 //!   the follower, a strained leader gives it only a little more than the traffic. A fixed rate could be slower than that.
 //!

@@ -10,8 +10,7 @@ use runnel_model::ids::ReplicaId;
 use runnel_model::storage::{Job, Missing};
 use runnel_model::summary::LogEnd;
 use runnel_model::time::Instant;
-use runnel_proto::NodeId;
-use runnel_proto::wire;
+use runnel_proto::{NodeId, ShardId, wire};
 use smallvec::SmallVec;
 
 use super::Shard;
@@ -857,7 +856,11 @@ impl Shard {
                 continue;
             };
             let fixed_rate = cx.view.config.move_bytes_per_second / cx.view.leaders.max(1) as u64;
+            // The control group has little, and an operator needs it first.
+            let link = cx.view.peers.all.get(&follower.id.node()).map(|peer| &peer.queue);
+            let link = link.filter(|_| self.shard != ShardId::CONTROL);
             if follower.waiting
+                && link.is_none_or(|link| link.may_feed())
                 && (!must_yield || heard.pace.allows_more(log.total_bytes(), fixed_rate, cx.now))
                 && !heard.fetching
                 && !heard.takes_no_entries
@@ -877,6 +880,7 @@ impl Shard {
                     None => log.locate(self.state.space, follower.next, APPEND_BYTES),
                 };
                 let bytes = wanted.iter().map(|(_, location)| u64::from(location.length)).sum();
+                link.inspect(|link| link.count_fed(bytes));
                 heard.pace = CatchUpPace::after_reading(bytes, log.total_bytes(), cx.now);
                 // An entry may not be durable yet where it now lies, as when it has been carried forward.
                 let newest = wanted.iter().map(|(_, location)| location.address).max();
