@@ -44,6 +44,16 @@ pub const JOINING_BYTES: u64 = 2 * SPARE_BYTES as u64;
 /// so the follower never depends on a read from the leader's disk.
 const MAX_DEFERRED_BYTES: usize = 64 << 10;
 
+/// Whom a leader keeps applied entries in memory for.
+#[derive(Clone, Copy)]
+pub enum Laggard {
+    Streaming,
+    /// It is being fed, and about to rejoin the stream.
+    Joining,
+    /// It gets little, since all shards would send it what they have in memory at once, however narrow its link.
+    Absent,
+}
+
 /// What must be durable before a replica acts on it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Vote {
@@ -530,15 +540,19 @@ impl Consensus {
     }
 
     /// The state machine has got this far, which may be ahead of this replica's own disk. The entries after
-    /// `kept_after` stay in memory even so. So do a few more while a follower `is_joining` the stream.
-    pub fn applied(&mut self, index: u64, kept_after: Option<u64>, is_joining: bool) {
+    /// `kept_after` stay in memory even so. So do a few more for the followers' `laggard`.
+    pub fn applied(&mut self, index: u64, kept_after: Option<u64>, laggard: Laggard) {
         let index = index.min(self.raft.raft_log.persisted);
         if index > self.raft.raft_log.applied {
             self.raft.commit_apply(index);
         }
         let wanted_after = self.followers().map(|follower| follower.matched).min().filter(|_| self.leads());
         let may_go = index.min(kept_after.unwrap_or(index));
-        let spare_bytes = if is_joining { JOINING_BYTES as usize } else { SPARE_BYTES };
+        let spare_bytes = match laggard {
+            Laggard::Joining => JOINING_BYTES as usize,
+            Laggard::Streaming => SPARE_BYTES,
+            Laggard::Absent => MAX_DEFERRED_BYTES,
+        };
         self.log_mut().drop_data(wanted_after.unwrap_or(index), may_go, spare_bytes);
     }
 }

@@ -15,7 +15,7 @@ use smallvec::SmallVec;
 
 use super::Shard;
 use super::catch_up_pace::CatchUpPace;
-use crate::consensus::{APPEND_BYTES, Follower, JOINING_BYTES};
+use crate::consensus::{APPEND_BYTES, Follower, JOINING_BYTES, Laggard};
 use crate::context::{Context, Extremes, Fetch, Load, NodeEvent, Peer, Purpose, ReadContext};
 
 /// How many reads for lagging followers a node has under way at once. A shard's entries lie apart, so on a network disk
@@ -102,6 +102,7 @@ impl Heard {
 #[derive(Default)]
 pub struct Followers {
     term: u64,
+    began_at: Instant,
     heard: BTreeMap<NodeId, Heard>,
     /// The nodes whose last heartbeats had no report, as when they have yet to split this shard off.
     pub(super) without_replica: BTreeSet<NodeId>,
@@ -129,7 +130,13 @@ impl Followers {
     pub fn begin(&mut self, term: u64, now: Instant) -> bool {
         let is_new = self.term != term;
         if is_new {
-            *self = Followers { term, majority_at: now, handed_over_at: now, ..Followers::default() };
+            *self = Followers {
+                term,
+                began_at: now,
+                majority_at: now,
+                handed_over_at: now,
+                ..Followers::default()
+            };
         }
         is_new
     }
@@ -825,8 +832,23 @@ impl Shard {
             && self.is_majority(&current.collect::<SmallVec<[_; 4]>>(), None)
     }
 
+    pub(super) fn laggard(&self, now: Instant) -> Laggard {
+        let is_absent = |it: &Follower| self.followers.of(it.id, now).is_none();
+        let behind = || self.consensus.followers().filter(|it| it.matched < self.state.summary.index);
+        if self.has_joining_follower(now) {
+            Laggard::Joining
+        } else if self.consensus.leads()
+            && now >= self.followers.began_at + SILENCE
+            && behind().all(|it| is_absent(&it))
+        {
+            Laggard::Absent
+        } else {
+            Laggard::Streaming
+        }
+    }
+
     /// Whether a follower that is being fed lacks so little that the entries in memory should wait for it.
-    pub(super) fn has_joining_follower(&self, now: Instant) -> bool {
+    fn has_joining_follower(&self, now: Instant) -> bool {
         let log = self.consensus.log();
         let is_joining = |follower: Follower| {
             self.followers

@@ -500,7 +500,7 @@ impl Shard {
         self.consensus.applied(
             self.state.summary.index,
             self.kept_for_log_only(cx.read()),
-            self.has_joining_follower(cx.now),
+            self.laggard(cx.now),
         );
         if let Some(cluster) = self.state.summary.cluster.as_ref().filter(|it| cx.view.would_adopt(it)) {
             cx.out.emit(NodeEvent::ClusterCommitted(Box::new(cluster.clone())));
