@@ -468,3 +468,4 @@ When you add an entry, add one line for it to the list where it belongs.
 - [5135](5135-three-guesses-undone.md) Three guesses about contexts and graphs are undone, since they broke more than they fixed.
 - [5190](5190-forty-machines-before-and-after.md) Forty machines before and after spaced writes and quicker catching up, and what stands in the way.
 - [5199](5199-speed-and-what-was-undone.md) The speed work, the open bugs, the fixes that were undone, and what has had no independent test.
+- [5210](5210-calls-wait-outside-the-log.md) Calls wait outside the log for their lookups.

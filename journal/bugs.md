@@ -1023,3 +1023,14 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [5155](5155-a-watch-must-not-hold-up-writes.md) A watch held up its client's writes, so its fix was undone.
 - [5130](5130-a-context-came-back-too-eagerly.md) A context came back too eagerly.
 - [5136](5136-an-edited-object-is-not-replaced.md) An object that a tool has edited and replaced is not replaced in a replay.
+- [5211](5211-reads-shared-four-slots.md) A small read waited behind its client's replays, and replays waited until their deadlines.
+- [5212](5212-a-fast-channel-bore-a-mild-overload.md) A fast channel bore a mild overload, and nothing was refused.
+- [5213](5213-a-small-disk-stayed-full.md) A small disk stayed full after a deletion.
+- [5214](5214-an-answered-follow-kept-a-lease.md) An answered follow kept a dead holder's lease.
+- [5215](5215-a-repeat-was-charged-while-its-record-loaded.md) A repeat was charged while its record was being loaded.
+- [5216](5216-a-hold-without-memory-was-never-lent.md) A channel whose hold had not fitted in memory was never lent.
+- [5217](5217-a-restart-forgot-stored-bytes.md) A restart forgot stored bytes.
+- [5218](5218-a-slow-read-cost-its-client-a-hold.md) A slow read cost its own client a hold, a loan or a lease.
+- [5219](5219-an-import-filled-narrow-links.md) An import filled narrow links, and leaders stepped down.
+- [5220](5220-random-mixes-at-the-limits.md) Random mixes of calls at their limits.
+- [5221](5221-catching-up-filled-a-narrow-link.md) Catching up filled a narrow link, and the only leader stepped down.
