@@ -4,7 +4,8 @@
 use prost::Message;
 use runnel_model::channel::{Key, Producer};
 use runnel_model::command::{Action, Change};
-use runnel_model::ids::{ConnectionId, SubjectId, TopicId};
+use runnel_model::config::STALL;
+use runnel_model::ids::{ConnectionId, ReplicaId, SubjectId, TopicId};
 use runnel_model::message::{Stored, size_with_name};
 use runnel_model::storage::{INDEX_ENTRY_BYTES, unread_key_bytes};
 use runnel_proto::wire::{Call, Payer, Topic, call};
@@ -22,6 +23,8 @@ pub const LOCATION_BYTES: u64 = 16;
 const PRODUCER_BYTES: u64 = 32;
 /// About what a call takes to upload, beside its messages and its channel's name.
 const UPLOAD_BYTES: u64 = 128;
+/// What one session may have on its way through a shard's log while the links are congested.
+const CONGESTED_BYTES: usize = 32 << 10;
 /// Room for the two largest records of two trims.
 const MAX_TRIM_HEADROOM: u64 = 4 << 20;
 
@@ -62,6 +65,17 @@ pub fn is_metered(from: ConnectionId, call: &Call, cx: &LeaderContext) -> bool {
     may_be_metered(call, cx) && payer(&cx.local.clients, from, call).is_some()
 }
 
+/// Whether a call counts against a quota of messages or bytes a second.
+#[inline]
+pub fn has_rate(from: ConnectionId, call: &Call, cx: &LeaderContext) -> bool {
+    let is_rate = |quota: wire::Quota| quota.messages_per_second != 0 || quota.bytes_per_second != 0;
+    may_be_metered(call, cx)
+        && payer(&cx.local.clients, from, call).is_some_and(|(payer, _)| {
+            let of_topic = cx.topic_named(&call.topic).map(Topic::quota);
+            !payer.skips_rates && payer.quota.into_iter().chain(of_topic).any(is_rate)
+        })
+}
+
 #[inline]
 fn may_be_metered(call: &Call, cx: &LeaderContext) -> bool {
     // On full disks, the log itself refuses all that would store something new.
@@ -91,6 +105,23 @@ pub fn check_intake(cx: &mut LeaderContext) -> Result<(), Error> {
         return cx.shed(Code::Overloaded);
     }
     Ok(())
+}
+
+/// Whether a send of so many bytes must leave congested links to others. Its session has `unapplied` calls on their way.
+#[inline]
+pub fn is_too_heavy(bytes: usize, unapplied: usize, cx: &LeaderContext) -> bool {
+    cx.view.peers.has_congestion && bytes * (unapplied + 1) > CONGESTED_BYTES && needs_congested_link(cx)
+}
+
+/// Whether a follower's link is congested, and the shard has no majority without narrow ones. So one follower that is slow or catching
+/// up slows nobody. If all links are narrow, the worst sets the pace, since its queue would otherwise grow by every difference.
+#[cold]
+fn needs_congested_link(cx: &LeaderContext) -> bool {
+    let voters = &cx.state.summary.voters;
+    let peers = voters.iter().filter_map(|&id| cx.view.peers.all.get(&ReplicaId(id).node()));
+    let heard = || peers.clone().filter(|peer| peer.heard_within(cx.now, STALL));
+    let wide = heard().filter(|peer| !peer.queue.is_narrow(cx.now)).count();
+    heard().any(|peer| peer.queue.is_congested(cx.now)) && 2 * (1 + wide) <= voters.len()
 }
 
 /// Call before an append is encoded, so that a refusal costs little.
