@@ -10,13 +10,12 @@ use runnel_model::ids::ReplicaId;
 use runnel_model::storage::{Job, Missing};
 use runnel_model::summary::LogEnd;
 use runnel_model::time::Instant;
-use runnel_proto::NodeId;
-use runnel_proto::wire;
+use runnel_proto::{NodeId, ShardId, wire};
 use smallvec::SmallVec;
 
 use super::Shard;
 use super::catch_up_pace::CatchUpPace;
-use crate::consensus::{APPEND_BYTES, Follower, JOINING_BYTES};
+use crate::consensus::{APPEND_BYTES, Follower, JOINING_BYTES, Laggard};
 use crate::context::{Context, Extremes, Fetch, Load, NodeEvent, Peer, Purpose, ReadContext};
 
 /// How many reads for lagging followers a node has under way at once. A shard's entries lie apart, so on a network disk
@@ -107,6 +106,7 @@ impl Heard {
 #[derive(Default)]
 pub struct Followers {
     term: u64,
+    began_at: Instant,
     heard: BTreeMap<NodeId, Heard>,
     /// The nodes whose last heartbeats had no report, as when they have yet to split this shard off.
     pub(super) without_replica: BTreeSet<NodeId>,
@@ -134,7 +134,13 @@ impl Followers {
     pub fn begin(&mut self, term: u64, now: Instant) -> bool {
         let is_new = self.term != term;
         if is_new {
-            *self = Followers { term, majority_at: now, handed_over_at: now, ..Followers::default() };
+            *self = Followers {
+                term,
+                began_at: now,
+                majority_at: now,
+                handed_over_at: now,
+                ..Followers::default()
+            };
         }
         is_new
     }
@@ -521,7 +527,17 @@ impl Shard {
         {
             self.begin_handover(cx);
             self.consensus.hand_over(successor);
+        } else if let Some(successor) = self.successor_of_backlog(&followers, cx.read()) {
+            self.begin_handover(cx);
+            self.consensus.hand_over(successor);
         }
+    }
+
+    /// The voter that should lead, because this new leader is far behind it in looking records up.
+    fn successor_of_backlog(&self, followers: &[Follower], cx: ReadContext) -> Option<ReplicaId> {
+        let is_ahead = |node| self.would_serve_sooner(node, self.followers.handed_over_at, cx);
+        let is_any_ahead = followers.iter().any(|follower| is_ahead(follower.id.node()));
+        is_any_ahead.then(|| self.first_fit(followers, true, &is_ahead, cx))?
     }
 
     fn begin_handover(&mut self, cx: &mut Context) {
@@ -842,8 +858,23 @@ impl Shard {
             && self.is_majority(&current.collect::<SmallVec<[_; 4]>>(), None)
     }
 
+    pub(super) fn laggard(&self, now: Instant) -> Laggard {
+        let is_absent = |it: &Follower| self.followers.of(it.id, now).is_none();
+        let behind = || self.consensus.followers().filter(|it| it.matched < self.state.summary.index);
+        if self.has_joining_follower(now) {
+            Laggard::Joining
+        } else if self.consensus.leads()
+            && now >= self.followers.began_at + SILENCE
+            && behind().all(|it| is_absent(&it))
+        {
+            Laggard::Absent
+        } else {
+            Laggard::Streaming
+        }
+    }
+
     /// Whether a follower that is being fed lacks so little that the entries in memory should wait for it.
-    pub(super) fn has_joining_follower(&self, now: Instant) -> bool {
+    fn has_joining_follower(&self, now: Instant) -> bool {
         let log = self.consensus.log();
         let is_joining = |follower: Follower| {
             self.followers
@@ -873,7 +904,11 @@ impl Shard {
                 continue;
             };
             let fixed_rate = cx.view.config.move_bytes_per_second / cx.view.leaders.max(1) as u64;
+            // The control group has little, and an operator needs it first.
+            let link = cx.view.peers.all.get(&follower.id.node()).map(|peer| &peer.queue);
+            let link = link.filter(|_| self.shard != ShardId::CONTROL);
             if follower.waiting
+                && link.is_none_or(|link| link.may_feed())
                 && (!must_yield || heard.pace.allows_more(log.total_bytes(), fixed_rate, cx.now))
                 && !heard.fetching
                 && !heard.takes_no_entries
@@ -893,6 +928,7 @@ impl Shard {
                     None => log.locate(self.state.space, follower.next, APPEND_BYTES),
                 };
                 let bytes = wanted.iter().map(|(_, location)| u64::from(location.length)).sum();
+                link.inspect(|link| link.count_fed(bytes));
                 heard.pace = CatchUpPace::after_reading(bytes, log.total_bytes(), cx.now);
                 // An entry may not be durable yet where it now lies, as when it has been carried forward.
                 let newest = wanted.iter().map(|(_, location)| location.address).max();
