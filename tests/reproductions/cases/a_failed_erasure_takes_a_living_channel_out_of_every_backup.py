@@ -15,7 +15,9 @@ cluster = Cluster(3, shards=3)
 cluster.cli("send", "alice/42", "still wanted", check=True)
 backup = cluster.cli("backup", "--to", archive, check=True).stdout.split()[1]
 if not os.environ.get("CONTROL"):
-    bucket.interfere = lambda it: it.command == "PUT" and it.key.endswith("/manifest") and it.answer(403, b"<Error/>")
+    bucket.interfere = lambda it: (
+        it.command == "PUT" and it.key.endswith("/manifest") and it.answer(403, b"<Error/>")
+    )
 erased = cluster.cli("cluster", "erase", "--archive", archive, "--channel", "alice/42")
 say(erased.returncode, erased.stderr)
 require(bool(erased.returncode) != bool(os.environ.get("CONTROL")), "The erasure did not end as planned.")
@@ -25,10 +27,15 @@ say(cluster.cli("backup", "list", archive).stdout, cluster.cli("backup", "verify
 copy = Cluster(1, start=False, listen=lambda node: addr(9), advertise=lambda node: addr(9))
 # Without --backup, the refusal advises that flag.
 choice = ["--backup", backup] if erased.returncode else []
-restored = copy.cli("restore", "--from", archive, *choice, "--as-copy", "--address", addr(9), "--data", copy.data(1))
+restored = copy.cli(
+    "restore", "--from", archive, *choice, "--as-copy", "--address", addr(9), "--data", copy.data(1)
+)
 say(restored.stderr)
 if restored.returncode:
     judge(True, "The restore has been refused.")
 copy.found()
 read = copy.cli("read", "alice/42")
-judge("still wanted" in read.stdout, f"A restore of the newest complete backup answers: {read.stdout}{read.stderr}")
+judge(
+    "still wanted" in read.stdout,
+    f"A restore of the newest complete backup answers: {read.stdout}{read.stderr}",
+)

@@ -41,4 +41,7 @@ if restored.returncode:
     judge("eras" in restored.stderr, "The restore has been refused.")
 copy.found()
 read = copy.cli("read", "alice/42")
-judge("my diagnosis" not in read.stdout, f"All three commands ended with 0, and the restore answers: {read.stdout}{read.stderr}")
+judge(
+    "my diagnosis" not in read.stdout,
+    f"All three commands ended with 0, and the restore answers: {read.stdout}{read.stderr}",
+)

@@ -21,7 +21,11 @@ cluster = founded_by_init(3, shards=3)
 cluster.cli("send", "alice/42", "my diagnosis", check=True)
 cluster.kill(*cluster.ids, sig=signal.SIGTERM)
 harness.BIN = new
-say(cluster.cli("backup", "--to", f"{cluster.root}/archive", *map(cluster.data, cluster.ids), check=True).stdout)
+say(
+    cluster.cli(
+        "backup", "--to", f"{cluster.root}/archive", *map(cluster.data, cluster.ids), check=True
+    ).stdout
+)
 harness.BIN = nodes
 cluster.found()
 
@@ -33,7 +37,20 @@ if erased.returncode:
     judge("--archive" in erased.stderr, "The erasure has been refused.")
 
 copy = Cluster(1, start=False, listen=lambda node: addr(9), advertise=lambda node: addr(9))
-copy.cli("restore", "--from", f"{cluster.root}/archive", "--as-copy", "--address", addr(9), "--data", copy.data(1), check=True)
+copy.cli(
+    "restore",
+    "--from",
+    f"{cluster.root}/archive",
+    "--as-copy",
+    "--address",
+    addr(9),
+    "--data",
+    copy.data(1),
+    check=True,
+)
 copy.found()
 read = copy.cli("read", "alice/42")
-judge("my diagnosis" not in read.stdout, f"The erasure ended with 0, and a restore answers: {read.stdout}{read.stderr}")
+judge(
+    "my diagnosis" not in read.stdout,
+    f"The erasure ended with 0, and a restore answers: {read.stdout}{read.stderr}",
+)

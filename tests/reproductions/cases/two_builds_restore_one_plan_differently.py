@@ -52,12 +52,32 @@ cluster.cli("cluster", "erase", "--archive", archive, "--channel", "42", check=T
 replaced = cluster.status()["cluster"]
 cluster.kill(*cluster.ids)
 
-words = ["--from", archive, "--backup", backup, "--undelete", "--replace", replaced, "--nodes", cluster.servers]
+words = [
+    "--from",
+    archive,
+    "--backup",
+    backup,
+    "--undelete",
+    "--replace",
+    replaced,
+    "--nodes",
+    cluster.servers,
+]
 plan = cluster.cli("restore", "plan", *words, check=True).stdout.strip()
 for node in cluster.ids:
     harness.BIN = EARLIER if node == 1 and not os.environ.get("CONTROL") else LATEST
     empty(cluster, node)
-    restored = cluster.cli("restore", "--from", archive, "--plan", plan, "--address", harness.addr(node), "--data", cluster.data(node))
+    restored = cluster.cli(
+        "restore",
+        "--from",
+        archive,
+        "--plan",
+        plan,
+        "--address",
+        harness.addr(node),
+        "--data",
+        cluster.data(node),
+    )
     if restored.returncode:
         judge(node == 1 and harness.BIN == EARLIER, f"The restore was refused: {restored.stderr}")
 harness.BIN = LATEST
