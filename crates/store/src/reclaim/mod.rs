@@ -55,6 +55,7 @@ pub struct Reclaimer {
     is_impatient: bool,
     sizes: Sizes,
     has_room_for_transfers: bool,
+    has_room_for_leftovers: bool,
     has_had_spaces: bool,
     agenda: Agenda,
     lives: Lives,
@@ -204,7 +205,7 @@ impl Reclaimer {
         for &segment in emptied {
             self.agenda.remove(segment);
             let length = parts.segments.sound_length(segment);
-            if let Some(length) = length.filter(|_| !self.pressure.is_short && is_exported(segment)) {
+            if let Some(length) = length.filter(|_| self.has_room_for_leftovers && is_exported(segment)) {
                 parts.leftovers.add(segment, length);
                 parts.segments.forget(segment);
             } else {
@@ -218,8 +219,10 @@ impl Reclaimer {
         let Room {
             free_bytes: free, threshold_bytes: threshold, merge_bytes, reserve_bytes: reserve, ..
         } = measure_room(parts)?;
-        let is_wanted = free < threshold.saturating_mul(THRESHOLDS_WHEN_SHORT) || wanted == RoomWanted::Here;
-        if is_wanted && parts.leftovers.release(&parts.spares, |_| false)? {
+        // A subject's share shrinks with the free room, long before the disk is short.
+        self.has_room_for_leftovers =
+            free >= threshold.saturating_mul(THRESHOLDS_WHEN_SHORT) && wanted == RoomWanted::No;
+        if !self.has_room_for_leftovers && parts.leftovers.release(&parts.spares, |_| false)? {
             return self.watch_room(parts, gauge, wanted);
         }
         let nearly_full = gauge.judge_fullness(free, threshold, parts);

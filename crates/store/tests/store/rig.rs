@@ -12,7 +12,7 @@ use runnel_model::message::{Address, Location, NameHash, Stored};
 use runnel_model::notes::Note;
 use runnel_model::storage::{
     Changes, Checkpoint, Done, EntryHeader, ErasureOrder, Job, JobId, Log, Mark, Missing, Placed, Read,
-    Records, Unread,
+    Records, RoomWanted, Unread,
 };
 use runnel_model::summary::Summary;
 use runnel_proto::{Position, wire};
@@ -173,6 +173,7 @@ pub struct Rig {
     /// Goes with every checkpoint.
     pub erasure: ErasureOrder,
     pub backup: Option<u64>,
+    pub room_wanted: RoomWanted,
     pub allows_sorting: bool,
     pub allows_blocks: bool,
     /// So many of a hundred messages are nameless. The same sends choose the same ones in every rig.
@@ -197,6 +198,7 @@ impl Rig {
             last_entry,
             erasure,
             backup: None,
+            room_wanted: RoomWanted::No,
             allows_sorting: false,
             allows_blocks: true,
             nameless_percent: 50,
@@ -351,6 +353,7 @@ impl Rig {
             changes: vec![changes],
             erasure: self.erasure,
             backup: self.backup,
+            room_wanted: self.room_wanted,
             allows_sorting: self.allows_sorting,
             allows_blocks: self.allows_blocks,
             ..Checkpoint::default()

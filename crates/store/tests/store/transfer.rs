@@ -8,7 +8,8 @@ use runnel_model::codec::Malformed;
 use runnel_model::ids::SpaceId;
 use runnel_model::message::Stored;
 use runnel_model::storage::{
-    Changes, Checkpoint, Done, Export, FindCopies, Import, Job, JobId, Missing, Positioned, Read, Saved,
+    Changes, Checkpoint, Done, Export, FindCopies, Import, Job, JobId, Missing, Positioned, Read, RoomWanted,
+    Saved,
 };
 use runnel_model::summary::Summary;
 use runnel_proto::NodeId;
@@ -373,6 +374,19 @@ fn the_files_that_are_left_for_an_export_go_when_the_disk_gets_short_or_the_node
         tidy(&rig.store).unwrap();
         assert!(!drive.has(b"the doomed body"));
     }
+}
+
+#[test]
+fn the_files_that_are_left_for_an_export_go_before_a_subject_s_share_is_used_up() {
+    let drive = Drive::new(0);
+    let mut rig = Rig::on(&drive);
+    doom_beside_an_export(&mut rig, NodeId(2), "the doomed body");
+    let is_in_a_segment = || drive.find_all(b"the doomed body").iter().any(|it| it.0.ends_with(".log"));
+    assert!(is_in_a_segment());
+    rig.room_wanted = RoomWanted::Soon;
+    rig.checkpoint().unwrap();
+    tidy(&rig.store).unwrap();
+    assert!(!is_in_a_segment());
 }
 
 #[test]
