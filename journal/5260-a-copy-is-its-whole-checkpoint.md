@@ -26,7 +26,7 @@ These are two runs each, the release build of `8c71d176` beside a development bu
 
 A transfer that is quicker than `history` costs what it did. To go on passing over what dies by age alone would save that time, but would keep the false reports of 3970, and needs a second rule in the scan and in the export.
 
-**What an independent test found.** The files at first gave way to a subject's share only after it had been refused, as `a-transfer-s-files-refuse-a-token-s-sends` showed. They now go as soon as subjects have shares.
+**What an independent test found.** The files at first gave way to a subject's share only after it had been refused, as `a-transfer-s-files-refuse-a-token-s-sends` showed. To give them up as soon as subjects had shares was too late too, since the largest is refused at that moment. They now need a quarter of what the segments hold to be free besides.
 
 **Still open.** The files go when the disk is short of room, since no send may be refused for them, and at the end of a pass of erasure, which also zeroes dead messages in place. The export then leaves messages out as before.
 On such a disk there are only three choices: keep the bytes, leave them out, or never end the transfer. `a_copy_from_a_disk_that_is_short_of_room_has_every_message_that_its_records_hold` is expected to fail.

@@ -8,6 +8,8 @@
 A cluster that refuses connections costs no time, and a silent one 3 s. The backup then goes on, and says that it could not tell.
 
 **Snapshots from before an erasure.** An independent test found that the first form took those without a word, as `a-first-backup-of-older-snapshots-revives-the-erased`. The cluster's answer has the time of its last erasure, so such a backup is now refused without `--unerase`.
+A second test, `snapshots-around-an-erasure-revive-the-erased`, found that a cluster with an earlier backup that could not be asked brought no remark. It does now.
+Snapshots of which only some are older still pass, since the newest description counts. That is open, and no fix has been tried. The descriptions of the folders that supply a shard could be compared.
 
 **Cost.** A first backup that then fails has still made `cluster erase` ask for an archive.
 

@@ -37,6 +37,9 @@ The shard went there and back, and had no leader for 3 s. Over 90 phases and spe
 | A slow witness may lag a second longer | It ended all of them, but three tests failed. A quick node beside two slow ones then no longer declined, and a slow leader began a needless failover to it. |
 | **No handover to a node whose writes wait 100 ms longer,** from one that declines only because writes wait | Chosen |
 
+An independent test, `a-cut-off-leader-keeps-its-shards-beside-a-slow-disk`, found that this rule kept the shards of a leader that lacked witnesses because of a cut, beside syncs of 120 ms. It now holds only while all close peers echo heartbeats.
+With 300 ms that case hangs on earlier builds too, since the follower then declines to lead but still answers the leader. That is open, and no fix has been tried. A leader that can confirm nothing for seconds could step down.
+
 **What stays.** The slow disk must finish the batch that is under way, and then sync a vote, the first entry and the send. Any protocol needs at least the first and the last of those, so some speed is always too slow ([2605](2605-waits-that-no-protocol-avoids.md)).
 
 **Tests.** `a_killed_leader_is_replaced_in_time_beside_a_very_slow_disk` was an expected failure, and the same with 3.5 s now is. `a_leader_keeps_its_shard_when_both_other_disks_turn_slow` has the handover.

@@ -24,7 +24,7 @@ cluster.found()
 cluster.cli("channel", "purge", "alice/", "--force", check=True)
 say(cluster.cli("cluster", "erase", "--prefix", "alice/", "--archive", archive, check=True).stderr)
 if not os.environ.get("CONTROL"):
-    taken = cluster.cli("backup", "--to", archive, *copies)
+    taken = cluster.cli("backup", "--unerase", "--to", archive, *copies)
     require(taken.returncode == 0 or "an older state" in taken.stderr, f"The backup failed: {taken.stderr}")
 say(cluster.cli("backup", "list", archive).stdout)
 

@@ -57,7 +57,7 @@ pub fn run(args: Args, connection: &Connection) -> Result<ExitCode> {
     raise_open_file_limit();
     let location = args.key.locate(&args.to.expect("it is required"))?;
     let options = BackupOptions { is_full: args.full, erased: None };
-    let is_noted = Cell::new(false);
+    let has_answered = Cell::new(false);
     let taken = if args.folders.is_empty() {
         let open = || Archive::open_or_create(&location);
         back_up_cluster(open, connection.builder()?, options, args.streams, args.wait)?
@@ -66,7 +66,7 @@ pub fn run(args: Args, connection: &Connection) -> Result<ExitCode> {
             let is_overtaken =
                 |running: &Cluster| running.erase_before > folders.erase_before && !args.unerase;
             let running = announce(folders, connection, is_overtaken).ok();
-            is_noted.set(is_noted.get() || folders.backed_up_at != 0 || running.is_some());
+            has_answered.set(has_answered.get() || running.is_some());
             match running.filter(|running| is_overtaken(running)) {
                 Some(running) => Err(Error::Refused(format!(
                     "these folders are from before the cluster's erasure of {}, so a restore of them would bring the erased channels \
@@ -82,12 +82,19 @@ pub fn run(args: Args, connection: &Connection) -> Result<ExitCode> {
     let mut json = to_json(&name, &manifest);
     json["written_bytes"] = written_bytes.into();
     let mut text = format!("backup {name}\n{} Wrote {}.", contents(&manifest), ByteSize(written_bytes));
-    let is_unannounced = !args.folders.is_empty() && !is_noted.get();
-    if is_unannounced && unmarked.is_empty() {
+    let is_unasked = !args.folders.is_empty() && !has_answered.get();
+    let is_unannounced = is_unasked && manifest.cluster.backed_up_at == 0;
+    if is_unasked {
         // A snapshot that can be written looks like the folder itself.
-        let remark = format!(
-            "The cluster could not be told of this backup, and learns of it when these folders serve again under this release. If they are copies or snapshots, {ERASURE_NEEDS}"
-        );
+        let remark = match is_unannounced && unmarked.is_empty() {
+            true => format!(
+                "The cluster could not be told of this backup, and learns of it when these folders serve again under this release. \
+                 If they are copies or snapshots, {ERASURE_NEEDS}"
+            ),
+            false => "The cluster could not be asked whether it has made an erasure since these folders last served. If it has, a \
+                 restore of this backup brings those channels back."
+                .into(),
+        };
         if connection.json {
             note!("{remark}");
         }

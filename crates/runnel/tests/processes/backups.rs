@@ -115,7 +115,7 @@ async fn a_backup_of_snapshots_has_every_later_erasure_of_their_running_cluster_
     // The nodes' addresses are in the snapshot.
     let (snapshots, second) = ([snapshot], place.path().join("second"));
     // A busy machine can make the cluster miss the command's short deadline.
-    let is_told = async || !back_up(&second, &snapshots).await.ok().contains("could not be told");
+    let is_told = async || !back_up(&second, &snapshots).await.ok().contains("could not be");
     until("the cluster has been told", is_told).await;
     cluster.run("cluster erase").await.failed(1, "--archive");
 

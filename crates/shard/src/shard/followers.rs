@@ -771,10 +771,13 @@ impl Shard {
         };
         // A follower that has yet to apply a change of members would not campaign, and the handover would time out.
         let knows_members = |id| self.followers.members_known_at(id) >= self.state.summary.members_changed_at;
-        // A leader lacks witnesses as soon as their disks turn slow, which is before they decline to lead.
+        // A leader lacks witnesses as soon as their disks turn slow, which is before they decline to lead. If a cut may be the
+        // cause instead, a slow successor is better than none.
         let has_slower_disk = |peer: &Peer| {
+            let is_linked = |it: &Peer| !it.close || it.round_trips.extremes(now).is_some();
             cx.view.is_only_slow
                 && peer.health.write_wait_millis > cx.view.health.write_wait_millis + SLOWER_WRITE_MILLIS
+                && cx.view.peers.all.values().all(is_linked)
         };
         let is_fit = |follower: &&Follower| {
             let peer = cx

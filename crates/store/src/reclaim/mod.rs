@@ -46,6 +46,9 @@ const USUAL_COMPACTION_BYTES: u64 = 512 << 20;
 /// The disk is short of room while less than so many times the threshold for a nearly full disk is free. The log is
 /// then no longer kept for transfers, so that no send is refused for it.
 const THRESHOLDS_WHEN_SHORT: u64 = 2;
+/// A subject is refused once it has stored eight times the room that is left. So no file is left for an export unless what the
+/// segments hold, divided by this, is free besides.
+const SHARES_DIVISOR: u64 = 4;
 
 /// What reclaiming remembers. None of it need outlast the run.
 #[derive(Default)]
@@ -219,9 +222,9 @@ impl Reclaimer {
         let Room {
             free_bytes: free, threshold_bytes: threshold, merge_bytes, reserve_bytes: reserve, ..
         } = measure_room(parts)?;
-        // A subject's share shrinks with the free room, long before the disk is short.
-        self.has_room_for_leftovers =
-            free >= threshold.saturating_mul(THRESHOLDS_WHEN_SHORT) && wanted == RoomWanted::No;
+        let held: u64 = parts.ledger.view().catalog.segments.values().copied().map(u64::from).sum();
+        let floor = threshold.saturating_mul(THRESHOLDS_WHEN_SHORT).saturating_add(held / SHARES_DIVISOR);
+        self.has_room_for_leftovers = free >= floor && wanted == RoomWanted::No;
         if !self.has_room_for_leftovers && parts.leftovers.release(&parts.spares, |_| false)? {
             return self.watch_room(parts, gauge, wanted);
         }
