@@ -12,4 +12,6 @@ Neither clock jumps, so A and B have the same readings and packets in both world
 | Dates are up to 1 s early if two nodes restart during a leap of all clocks ([3660](3660-the-check-of-deaths-restores-and-clocks.md)) | The wall clocks can't measure the restart, and the one monotonic clock that ran through it may be the wrong one. It gained 8% in that seed. The bounds take in both, and a date is the earliest. |
 | A read since a time begins early after a death beside one fast clock ([4440](4440-the-last-check.md#two-reads-that-begin-early)) | The dead node's clock may have been set after its last heartbeat, and most clocks would then be right in showing the later time. Nothing can ever tell, so a refusal would last as long as the messages. The read gives too much in one world, or too little in the other. |
 
-The wait of [5200](5200-a-read-began-early-while-half-were-unheard.md) is possible only because its doubt ends.
+The wait of [5200](5200-a-read-began-early-while-half-were-unheard.md) is possible only because its doubt can be ended.
+
+A second reader found that the first three rows stand. The fourth is a choice and no proof, since such reads could be refused for good.

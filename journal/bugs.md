@@ -1060,3 +1060,4 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [5265](5265-two-builds-restored-one-plan-differently.md) Two builds restored one plan differently.
 - [5266](5266-a-failed-erasure-took-a-living-channel.md) A failed erasure took a living channel out of every backup.
 - [5269](5269-a-founder-got-its-share-slowly.md) A founder got its share of 1,500 shards slowly.
+- [5206](5206-two-fresh-seeds-that-stay-open.md) A read begins early beside distant peers, and an emptied node waits beside a cut link. Both are open.

@@ -392,3 +392,22 @@ fn a_read_is_refused_and_does_not_begin_early_while_half_of_the_clocks_are_unhea
     assert!(matches!(story.world.outcome(read), Ok(Reply::Page(page)) if page.messages.is_empty()));
     story.assert_nothing_is_left_out();
 }
+
+/// A known issue. A distant peer's heartbeats are a second apart, which passes for a link that could hide such a leap (journal 5206).
+#[test]
+#[should_panic(expected = "is too old for the read")]
+fn a_read_does_not_begin_early_beside_distant_peers_while_its_leader_s_clock_is_a_second_ahead() {
+    let mut world = World::ready(Setup { shards: 6, ..Setup::plain(9, 0) });
+    let client = world.add_client();
+    world.sent(client);
+    let shard = world.cluster().shard_of(chat().topic.as_bytes(), chat().channel.as_bytes()).unwrap();
+    world.step_clock(world.leader(shard).unwrap(), 970);
+    let mut story =
+        Story { world, client, chance: Chance::new(0), leap: 0, longest_delay: 0, sent: Vec::new() };
+    story.world.run_for(seconds(10));
+    for _ in 0..40 {
+        story.send();
+        story.wait(&[250]);
+    }
+    story.assert_no_read_begins_early();
+}

@@ -31,8 +31,8 @@ pub fn check_start(read: &wire::Read, record: &Record, cx: &LeaderContext) -> Re
         && has_unheard_dates(record, time, cx)
         && cx.view.clock.lag_of_dates(cx.state.summary.time, cx.now) >= Lead::UNKNOWN
     {
-        let why = "most members' clocks can't be heard, so it is not known which messages came since that time; \
-                   read from a position, or try again once most members are back";
+        let why = "half of the members or more can't be heard, so it is not known which messages came since that time; \
+                   read from a position, or bring them back, or remove them with `runnel node remove`";
         return Err(Error::new(Code::Unavailable, why));
     }
     Ok(())
