@@ -3,6 +3,7 @@
 import { deepEqual, equal, match, ok } from "node:assert/strict";
 import { once } from "node:events";
 import { after, test } from "node:test";
+import { setTimeout } from "node:timers/promises";
 import { setFlagsFromString } from "node:v8";
 import { runInNewContext } from "node:vm";
 
@@ -625,6 +626,29 @@ test("the SDK's timeouts end a hung tool, also after a collection of garbage", a
   // On a busy machine the timeout may pass before the call.
   const results = resultsIn(stage.prompts.at(-1)!);
   deepEqual(results.slice(0, 1 + runs.length), ["TimeoutError", ...runs.map(() => CUT_SHORT)]);
+});
+
+test("`chunkMs` ends a model's pause, and not a wait for the broker", async (t) => {
+  const stage = await Stage.open(t, cluster.servers, () => ["Cut", NEVER]);
+  const finish = {
+    type: "finish",
+    finishReason: { unified: "stop" },
+    usage: { inputTokens: {}, outputTokens: {} },
+  };
+  const stream = convertArrayToReadableStream([...say("Whole."), finish] as Chunk[]);
+  await stage.serve((turn) => {
+    if (turn.content === "Pause") return run(turn, { model: stage.model, timeout: { chunkMs: 50 } });
+    // Any timer of the chunks' that still runs passes before this one.
+    const step: Turn["step"] = (name, make) =>
+      turn.step(name, make).then(async (result) => (await setTimeout(100), result));
+    const model = new MockLanguageModelV4({ doStream: { stream } });
+    return run({ ...turn, step }, { model, timeout: { chunkMs: 50 } });
+  });
+  await stage.turns.send("c", "Go");
+  equal((await stage.reaches("c", "completed")).text, "Whole.");
+  await stage.turns.send("c", "Pause");
+  await stage.reaches("c", "failed");
+  match(String(stage.errors), /Chunk timeout of 50ms/);
 });
 
 test("a 429 that waiting cannot cure fails its turn, and so does the 21st in a row", async (t) => {

@@ -14,6 +14,7 @@ import {
   type TextStreamPart,
   type ToolContent,
   type ToolSet,
+  getChunkTimeoutMs,
   getTotalTimeoutMs,
   isStepCount,
   streamText,
@@ -30,7 +31,7 @@ import { type Outcome, modelOutputOf } from "./outcomes.js";
 import { CUT_SHORT, type CallPart, FINISH, OWN_RESPONSE } from "./parts.js";
 import { messagesOf, plainer } from "./prompt.js";
 import { Responses } from "./responses.js";
-import { abortAfter } from "./timeouts.js";
+import { ChunkTimer, abortAfter } from "./timeouts.js";
 import { Usage, uncounted } from "./usage.js";
 
 export { messagesOf };
@@ -182,9 +183,9 @@ class Run {
     if (reason !== "stop") yield { type: FINISH, reason };
   }
 
-  #start(round: Round, abortSignal: AbortSignal): ReturnType<typeof streamText> {
+  #start(round: Round, abortSignal: AbortSignal, timer: ChunkTimer): ReturnType<typeof streamText> {
     const [options, calls, usage] = [this.#options, this.#calls, this.#usage];
-    const { tools, toolApproval, stopWhen = isStepCount(DEFAULT_MAX_STEPS) } = options;
+    const { tools, toolApproval, timeout, stopWhen = isStepCount(DEFAULT_MAX_STEPS) } = options;
     const prepareStep = usage.counting(options.prepareStep, options);
     const repair = options.repairToolCall ?? options.experimental_repairToolCall;
     return streamText(
@@ -194,7 +195,7 @@ class Run {
           tools &&
           calls.stepped(tools, {
             signal: abortSignal,
-            timeout: options.timeout,
+            timeout,
             toolApproval,
           }),
         toolApproval: usage.countingAll(toolApproval),
@@ -203,6 +204,7 @@ class Run {
           .map((it, index) => this.#responses.steppedCondition(usage.counting(it), index)),
         repairToolCall: repair && calls.steppedRepair(usage.counting(repair, options)),
         abortSignal,
+        timeout: typeof timeout === "object" && timeout ? delegate(timeout, { chunkMs: undefined }) : timeout,
         // The stream has the error too.
         onError() {},
         prepareStep: async (step) => {
@@ -211,7 +213,7 @@ class Run {
           const own = (await prepareStep?.({ ...step, messages })) ?? {};
           round.messages = own.messages ?? messages;
           round.unanswered++;
-          const model = this.#responses.stepped(own.model ?? step.model);
+          const model = this.#responses.stepped(own.model ?? step.model, timer);
           return delegate(own, { messages: round.messages, model });
         },
       }),
@@ -222,7 +224,8 @@ class Run {
   async *#stream(round: Round): AsyncGenerator<Part | undefined, ReturnType<typeof streamText>> {
     const [calls, ending] = [this.#calls, new AbortController()];
     const signal = AbortSignal.any([this.#turn.signal, ending.signal]);
-    const result = uncounted(() => this.#start(round, signal));
+    const timer = new ChunkTimer(getChunkTimeoutMs(this.#options.timeout), ending);
+    const result = uncounted(() => this.#start(round, signal, timer));
     const deadline = abortAfter(getTotalTimeoutMs(this.#options.timeout), ending);
     let [failure, patience]: [{ error: unknown } | undefined, NodeJS.Timeout | undefined] = [
       undefined,
@@ -286,6 +289,7 @@ class Run {
     } finally {
       clearTimeout(patience);
       clearTimeout(deadline);
+      timer.clear();
       ending.abort();
     }
   }

@@ -12,6 +12,7 @@ import {
 import type { Turn } from "../turns/attempt.js";
 import type { Calls } from "./calls.js";
 import { revived, storable } from "./files.js";
+import type { ChunkTimer } from "./timeouts.js";
 import { type Usage, amountsOf } from "./usage.js";
 
 type Response = Awaited<ReturnType<NonNullable<LanguageModelMiddleware["wrapStream"]>>>;
@@ -52,16 +53,16 @@ export class Responses {
     return `${this.run}/model-${number}`;
   }
 
-  stepped(model: LanguageModel): LanguageModel {
+  stepped(model: LanguageModel, timer: ChunkTimer): LanguageModel {
     const provider = globalThis.AI_SDK_DEFAULT_PROVIDER ?? gateway;
     return wrapLanguageModel({
       model: typeof model === "string" ? provider.languageModel(model) : model,
-      middleware: { wrapStream: ({ doStream }) => this.#respond(doStream) },
+      middleware: { wrapStream: ({ doStream }) => this.#respond(doStream, timer) },
     });
   }
 
   /** The SDK runs a response's tools at its `finish`, so that chunk is held back until the response is stored. */
-  #respond(ask: () => PromiseLike<Response>): Promise<Response> {
+  #respond(ask: () => PromiseLike<Response>, timer: ChunkTimer): Promise<Response> {
     return new Promise((resolve, reject) => {
       let [reader, isLive]: [ReadableStreamDefaultController<Chunk> | undefined, boolean] = [
         undefined,
@@ -75,7 +76,9 @@ export class Responses {
         const response = await ask();
         isLive = true;
         resolve({ ...response, stream });
-        return this.#record(response.stream, (chunk) => reader?.enqueue(chunk));
+        return this.#record(response.stream, timer, (chunk) => reader?.enqueue(chunk)).finally(() =>
+          timer.clear(),
+        );
       };
       this.turn.step(this.#nameOf(this.#count + 1), record).then(
         (chunks) => {
@@ -96,9 +99,14 @@ export class Responses {
     });
   }
 
-  async #record(stream: ReadableStream<Chunk>, passOn: (chunk: Chunk) => void): Promise<Chunk[]> {
+  async #record(
+    stream: ReadableStream<Chunk>,
+    timer: ChunkTimer,
+    passOn: (chunk: Chunk) => void,
+  ): Promise<Chunk[]> {
     const [chunks, ids, used] = [[] as Chunk[], [] as string[], usedIds.get(this.turn)!];
     for await (let chunk of stream) {
+      timer.note(chunk);
       if (chunk.type === "error") throw chunk.error;
       if (chunk.type === "tool-call" && !chunk.providerExecuted) {
         // Some models reuse their ids, even within a response.
