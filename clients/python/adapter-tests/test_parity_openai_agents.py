@@ -358,6 +358,27 @@ def agents_as_tools_that_count_in_the_run_s_usage(world: World) -> Program:
     )
 
 
+def result_beside_an_approval(world: World, result: str) -> Program:
+    @agents.output_guardrail
+    def screen(_: Any, __: Any, output: str) -> agents.GuardrailFunctionOutput:
+        return agents.GuardrailFunctionOutput(None, SECRET in output)
+
+    tools = [tool(world, "look", lambda _: result), tool(world, "mail", needs_approval=True)]
+    stops = agents.StopAtTools(stop_at_tool_names=["look"])
+    agent = main(world, tools=tools, tool_use_behavior=stops, output_guardrails=[screen])
+    return program(agent, {"main": [[Call("look"), Call("mail")]]})
+
+
+@PROGRAMS.append
+def a_blocked_result_beside_an_approval(world: World) -> Program:
+    return result_beside_an_approval(world, f"It is {SECRET}.")
+
+
+@PROGRAMS.append
+def a_passed_result_beside_an_approval(world: World) -> Program:
+    return result_beside_an_approval(world, "It ships.")
+
+
 @pytest.mark.parametrize("make", PROGRAMS, ids=lambda it: it.__name__)
 async def test_a_program_does_the_same(make: Callable[[World], Program], new_turns: Any) -> None:
     await compare(make, new_turns)

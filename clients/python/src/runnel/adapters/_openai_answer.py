@@ -42,7 +42,9 @@ class Answer:
     def take(self, event: StreamEvent) -> Iterator[Part]:
         is_judged = bool(self._agent.output_guardrails or self._config.output_guardrails)
         if event.type == "agent_updated_stream_event":
-            yield from self.release()
+            # A run that resumes names its agent again.
+            if event.new_agent is not self._agent:
+                yield from self.release()
             self._agent = event.new_agent
         elif event.type == "raw_response_event":
             if self._held_results or (self._held_events and _is_last(self._held_events[-1])):
@@ -80,6 +82,12 @@ class Answer:
             yield from self._messages.add(result)
         for event in events:
             yield from self._take_raw(event)
+
+    def pause(self) -> Iterator[Part]:
+        """The run waits for an approval. A result beside that call may still become its output."""
+        results, self._held_results = self._held_results, []
+        yield from self.release()
+        self._held_results = results
 
     def finish(self, output: Any) -> Iterator[Part]:
         """Gives the run's output, if that has come from a tool or a guardrail has changed it."""

@@ -84,7 +84,7 @@ async def run(
                 except BaseException:
                     result.cancel()
                     raise
-                for part in answer.release() if result.interruptions else answer.finish(result.final_output):
+                for part in answer.pause() if result.interruptions else answer.finish(result.final_output):
                     yield part
                 if not result.interruptions:
                     return
