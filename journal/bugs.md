@@ -1036,3 +1036,4 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [5370](5370-a-stop-hid-an-output-function.md) A stop hid a Pydantic AI output function's call.
 - [5371](5371-an-outage-passed-for-a-stalled-model.md) An outage passed for a stalled model.
 - [5372](5372-an-approval-released-a-blocked-result.md) An approval let a result that a guardrail blocked into later prompts.
+- [5373](5373-a-call-s-list-became-an-empty-object.md) Later prompts had an empty object for a call's list or string.

@@ -892,6 +892,23 @@ test("usage counts the models that hooks and policies call", async (t) => {
   deepEqual([calls, usage.input_tokens, usage.cache_read_tokens], [5, 520, 200]);
 });
 
+test("later prompts have a call's input that is a list or a string, unless it was invalid", async (t) => {
+  const calls = [
+    { call: "many", input: [1] },
+    { call: "one", input: "a" },
+    { call: "many", input: "b" },
+  ];
+  const stage = await Stage.open(t, cluster.servers, (it) => (it.length > 1 ? ["Fine."] : calls));
+  const [many, one] = [z.array(z.number()), z.string()].map((inputSchema) => noting([], "", { inputSchema }));
+  await stage.serve((turn) => run(turn, { model: stage.model, tools: { many: many!, one: one! } }));
+  for (const question of ["Go", "Next"]) {
+    await stage.turns.send("c", question);
+    await stage.reaches("c", "completed");
+  }
+  const [own, later] = stage.prompts.slice(1).map((it) => it[1]!.tool_calls!.map((each) => each.function));
+  deepEqual([later, later!.map((it) => it.arguments)], [own, ["[1]", '"a"', "{}"]]);
+});
+
 class Card {
   number = "secret";
 }

@@ -123,7 +123,8 @@ function messagesOf(turn: TurnState, response: Response, outputs: Map<CallPart, 
     const toolName =
       output.type === "error-text" ? call.name.replace(/[^\w-]|^$/g, "_").slice(0, 64) : call.name;
     // A call whose arguments were no JSON has them as text, which models refuse.
-    said.push({ ...item, toolCallId, toolName, input: isObject(call.arguments) ? call.arguments : {} });
+    const input = isObject(call.arguments) || call.is_valid === true ? call.arguments : {};
+    said.push({ ...item, toolCallId, toolName, input });
     const { providerOptions } = item;
     results.push({
       type: "tool-result",

@@ -24,6 +24,7 @@ import * as limits from "../limits.js";
 import type { Turn } from "../turns/attempt.js";
 import type { Part } from "../turns/browser.js";
 import { Calls } from "./calls.js";
+import { isObject } from "./content.js";
 import { delegate } from "./delegate.js";
 import { mayBeRefusal, postponeIfLimited } from "./failures.js";
 import { ownContentOf } from "./history.js";
@@ -324,6 +325,7 @@ class Run {
         const call: CallPart = { type: "tool_call", id, name, arguments: input ?? null };
         const tool = this.#options.tools?.[name];
         if (tool ? tool.type === "dynamic" : providerExecuted) call.dynamic = true;
+        if (!event.invalid && !isObject(call.arguments) && input != null) call.is_valid = true;
         if (providerExecuted) call.provider_executed = true;
         else if (!tool?.execute) call.page_id = `${this.#turn.id}/${id}`;
         this.#toolNames.set(id, name);

@@ -16,6 +16,8 @@ export interface CallPart extends Part {
   dynamic?: true;
   /** The step that stores the call's outcome. */
   step?: string;
+  /** Marks `arguments` that are no object and fit the tool's schema. Others of that kind were no JSON. */
+  is_valid?: true;
   /** In a request for approval, why the application asks. */
   reason?: string;
 }
