@@ -41,6 +41,7 @@ from pydantic_ai.ui.ag_ui import AGUIAdapter
 from ..turns import Part, Turn
 from . import _parts
 from ._json import as_json
+from ._pydantic_filters import Filters, events_of
 from ._pydantic_history import parts_of_response, parts_of_result, restored
 from ._pydantic_requests import Answered, Requests, with_requests
 from ._pydantic_steps import Json, Steps
@@ -92,7 +93,7 @@ class PydanticRun:
     def _add(self, parts: list[Part]) -> Iterator[Any]:
         """Gives the events of an empty message, so that the parts are taken before a stop can come."""
         self._parts += parts
-        return _events_of(ModelResponse(parts=[TextPart("")] if parts else []))
+        return events_of(ModelResponse(parts=[TextPart("")] if parts else []))
 
     def _taking_back(self, calls: list[str]) -> Iterator[Any]:
         yield from self._add([_parts.unshown_call(it, []) for it in calls])
@@ -101,18 +102,21 @@ class PydanticRun:
         name, *earlier = (f"{it}/{len(self._steps)}" for it in (self._step, *self._earlier))
         stream = _Stream()
         self._steps.append(steps := Steps(self._turn, name, earlier, tell=stream.put))
+        is_text = _is_text(options.get("output_type") or adapter.agent.output_type)
+        filters = Filters(stream.put, lambda: steps.has_judges or not is_text)
         requests, sanitize = Requests(stream.put, steps.output_tools), adapter.sanitize_messages
         adapter.sanitize_messages = lambda *given, **more: self._restored(
             sanitize(*given, **more), adapter.run_input.messages
         )
         try:
             events = original(
-                adapter, **options | {"capabilities": [*(options.get("capabilities") or []), steps, requests]}
+                adapter,
+                **options
+                | {"capabilities": [*(options.get("capabilities") or []), steps, requests, filters]},
             )
         finally:
             del adapter.sanitize_messages
-        is_text = _is_text(options.get("output_type") or adapter.agent.output_type)
-        return self._accepted(stream.beside(events), steps, requests, is_text)
+        return self._accepted(stream.beside(events), steps, requests, filters)
 
     def _restored(self, messages: list[Any], given: Sequence[Any]) -> list[Any]:
         parts, owners = (
@@ -123,13 +127,13 @@ class PydanticRun:
         return with_requests(messages, given, self._request, self._history, owners)
 
     async def _accepted(
-        self, events: Any, steps: Steps, requests: Requests, is_text: bool
+        self, events: Any, steps: Steps, requests: Requests, filters: Filters
     ) -> AsyncIterator[Any]:
         # The calls of output tools and their results, any of which may be rejected.
         output_events: list[Any] = []
         try:
             async for event in events:
-                is_held = steps.has_judges or not is_text
+                is_held = filters.is_held()
                 response = None
                 after: Iterable[Any] = ()
                 if isinstance(event, list):
@@ -140,6 +144,7 @@ class PydanticRun:
                     output_events.append(event)
                     continue
                 if is_held and isinstance(event, _OF_A_RESPONSE):
+                    filters.filtered.take(event)
                     continue
                 if isinstance(event, FunctionToolCallEvent) and (given := _take_caller(steps, event.part)):
                     response = _with_parts(given, [it for it in given.parts if not _is_output(it, steps)])
@@ -151,8 +156,9 @@ class PydanticRun:
                         for own in self._add(requests.at_pause(event.result.all_messages())):
                             yield own
                 if response:
-                    for own in _events_of(response) if is_held else ():
-                        yield own
+                    if is_held:
+                        for own in events_of(await filters.shown(response)):
+                            yield own
                     for own in self._add([*_files_of(response), *parts_of_response(response)]):
                         yield own
                 if isinstance(event, AgentRunResultEvent) and steps.has_judges:
@@ -247,7 +253,7 @@ def _with_output(
             # The arguments may have what a validator has taken out.
             return _with_parts(last, [*parts, *text]), []
         # An output function has made the answer of the arguments.
-        return _with_parts(last, [*parts, call]), [result, *_events_of(_with_parts(None, text))]
+        return _with_parts(last, [*parts, call]), [result, *events_of(_with_parts(None, text))]
     # The output is made of the text that follows the provider's own calls.
     start = max((at + 1 for at, it in enumerate(parts) if isinstance(it, NativeToolReturnPart)), default=0)
     written = "".join(it.content for it in parts[start:] if isinstance(it, TextPart))
@@ -256,13 +262,6 @@ def _with_output(
             return _with_parts(last, parts), []
     kept = [it for at, it in enumerate(parts) if at < start or not isinstance(it, TextPart)]
     return _with_parts(last, [*kept, *text]), []
-
-
-def _events_of(response: ModelResponse) -> Iterator[Any]:
-    kinds: list[Any] = [None, *(it.part_kind for it in response.parts), None]
-    for index, part in enumerate(response.parts):
-        yield PartStartEvent(index=index, part=part, previous_part_kind=kinds[index])
-        yield PartEndEvent(index=index, part=part, next_part_kind=kinds[index + 2])
 
 
 def _files_of(response: ModelResponse) -> Iterator[Part]:

@@ -1,0 +1,12 @@
+# 5375. A response that was held for its judges passed its stream filter
+
+**Found by** an independent test. A Pydantic AI agent masked a card in its event stream. With any validator, readers got the card. `38686322` did not have this fault, which came with [4643](4643-answers-wait-for-their-judges.md).
+
+**Cause.** A held response's filtered events were thrown away, and new ones were made of the accepted response.
+
+**Fix.** The events are put together before the filters and after them. Where the two differ, the filtered parts take the place of the accepted text, reasoning or call. If a judge has changed that too, the accepted response goes through the filters.
+Doing that always would be simpler, but would give every observer each event twice, and a filter of deltas would get none.
+
+**Cost.** Where both have changed a response, the agent's stream handlers get its parts a second time.
+
+**Test.** `test_a_filter_applies_to_a_held_response`.
