@@ -26,7 +26,8 @@ from parity import (
 from pydantic import BaseModel
 from pydantic_ai import Agent, DeferredToolRequests, ModelRetry, RunContext, Tool
 from pydantic_ai.capabilities import Hooks, ProcessHistory
-from pydantic_ai.messages import SystemPromptPart, TextPart
+from pydantic_ai.exceptions import SkipModelRequest
+from pydantic_ai.messages import ModelResponse, SystemPromptPart, TextPart, ToolCallPart
 from pydantic_ai.models.openai import OpenAIChatModel
 from pydantic_ai.providers.openai import OpenAIProvider
 from pydantic_ai.ui.ag_ui import AGUIAdapter
@@ -304,6 +305,30 @@ def a_message_that_is_enqueued_for_the_end(world: World) -> Program:
     agent, script = then_refund(world, enqueuing(world, "Now refund it.", priority="when_idle"))
     script["main"].insert(1, ["I have looked."])
     return dataclasses.replace(program(agent, script), repeats={"look"})
+
+
+def with_a_hook_s_call(world: World, **hooks: Any) -> Program:
+    agent = agent_of(world, tools=[tool(world, "credit")], capabilities=[Hooks(**hooks)])
+    return program(agent, {"main": [[Call("credit")], ["It is done."]]})
+
+
+@PROGRAMS.append
+def a_hook_that_skips_the_model(world: World) -> Program:
+    def skip(ctx: RunContext[Any], request_context: Any) -> Any:
+        if len(ctx.messages) == 1:
+            raise SkipModelRequest(ModelResponse(parts=[ToolCallPart("credit", {})]))
+        return request_context
+
+    return with_a_hook_s_call(world, before_model_request=skip)
+
+
+@PROGRAMS.append
+def a_hook_that_answers_for_the_model(world: World) -> Program:
+    async def answer(ctx: RunContext[Any], *, request_context: Any, handler: Any) -> Any:
+        own = ModelResponse(parts=[ToolCallPart("credit", {})])
+        return own if len(ctx.messages) == 1 else await handler(request_context)
+
+    return with_a_hook_s_call(world, model_request=answer)
 
 
 @PROGRAMS.append

@@ -137,6 +137,9 @@ async def test_requests_that_nothing_has_changed_are_not_stored(turns: Turns) ->
         for _ in range(2):
             turn = await reply(turns, await ask(turns, "do card stock", "waiting"), True)
             assert not any(it["type"] == "agent_message" for it in turn["parts"])
+        assert not any(
+            it["name"].startswith("call-") for it in (await ask(turns, "do card fail", "failed"))["steps"]
+        )
 
 
 async def test_a_summary_is_not_taken_for_the_user_s_message(turns: Turns) -> None:

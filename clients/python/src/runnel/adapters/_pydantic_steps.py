@@ -31,7 +31,7 @@ from pydantic_ai import (
     ToolFailed,
 )
 from pydantic_ai.capabilities import AbstractCapability, CapabilityOrdering, Hooks
-from pydantic_ai.exceptions import ToolFailedError, ToolRetryError
+from pydantic_ai.exceptions import SkipModelRequest, ToolFailedError, ToolRetryError
 from pydantic_ai.messages import (
     ModelMessage,
     ModelMessagesTypeAdapter,
@@ -46,6 +46,7 @@ from ..turns import Part, Turn
 from . import _parts, _values
 from ._changes import Changes, without_lost
 from ._json import as_json
+from ._pydantic_hook_calls import HookCalls
 from ._records import digest
 from ._step_log import StepLog, pieces_of
 
@@ -125,6 +126,7 @@ class Steps(AbstractCapability[Any]):
         self._stored_responses = self._log.texts()
         self._stored_steps = set(turn.steps)
         self._has_asked = False
+        self._hook_calls = HookCalls(turn, _prefix_of(name))
         self._calls: Counter[str] = Counter()
         self._changes = Changes(turn, None)
         # Whether a validator or a hook may reject or rewrite a response.
@@ -156,6 +158,18 @@ class Steps(AbstractCapability[Any]):
             self._changes.restore(it for name, it in self._turn.steps.items() if name.startswith(prefixes))
         with self._calling(self._name):
             return await handler()
+
+    async def wrap_model_request(self, ctx: RunContext[Any], *, request_context: Any, handler: Any) -> Any:
+        # A run that resumes has asked nobody for the response that it begins with. A hook may answer here.
+        self._has_asked = True
+        if self._is_left:
+            return await handler(request_context)
+        try:
+            response = await handler(request_context)
+        except SkipModelRequest as skip:
+            skip.response = await self._hook_calls.with_stored_ids(skip.response)
+            raise
+        return await self._hook_calls.with_stored_ids(response)
 
     async def before_node_run(self, ctx: RunContext[Any], *, node: Any) -> Any:
         # A run that resumes begins with the last one's response.
@@ -295,9 +309,13 @@ class Steps(AbstractCapability[Any]):
             _caller.reset(outside)
 
     def stored_response(self, parameters: Any) -> ModelResponse | None:
-        self._has_asked = True
         self.output_tools.update(it.name for it in parameters.output_tools)
         return unpacked(self._stored_responses.pop(0)) if self._stored_responses else None
+
+    def note(self, response: ModelResponse) -> None:
+        """Takes one of the model's, stored or new."""
+        self._hook_calls.models_own.update(it.tool_call_id for it in response.tool_calls)
+        self.count(RunUsage(requests=1) + response.usage)
 
     def bill(self, response: ModelResponse) -> None:
         if (usage := response.usage).input_tokens or usage.output_tokens:
@@ -324,7 +342,7 @@ class _SteppedModel(WrapperModel):
             response = await self.wrapped.request(messages, model_settings, model_request_parameters)
             self._steps.bill(response)
             await self._steps.store(response)
-        self._steps.count(RunUsage(requests=1) + response.usage)
+        self._steps.note(response)
         return response
 
     @contextlib.asynccontextmanager
@@ -334,7 +352,7 @@ class _SteppedModel(WrapperModel):
         parameters = model_request_parameters
         if (stored := self._steps.stored_response(parameters)) is not None:
             yield CompletedStreamedResponse(stored, model_request_parameters=parameters, replay_events=True)
-            self._steps.count(RunUsage(requests=1) + stored.usage)
+            self._steps.note(stored)
             return
         async with self.wrapped.request_stream(messages, model_settings, parameters, run_context) as stream:
             try:
@@ -342,7 +360,7 @@ class _SteppedModel(WrapperModel):
             finally:
                 self._steps.bill(response := stream.get())
         await self._steps.store(response)
-        self._steps.count(RunUsage(requests=1) + response.usage)
+        self._steps.note(response)
 
 
 def _prefix_of(name: str) -> str:
