@@ -1039,3 +1039,4 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [5373](5373-a-call-s-list-became-an-empty-object.md) Later prompts had an empty object for a call's list or string.
 - [5375](5375-a-held-response-passed-its-stream-filter.md) A response that was held for its judges passed its stream filter.
 - [5374](5374-a-hook-s-call-got-a-new-id.md) A call that a Pydantic AI hook had made got a new id after a kill.
+- [5376](5376-a-takeover-reset-a-run-s-limit.md) A takeover reset a LangChain agent's run_limit.

@@ -11,7 +11,14 @@ from typing import Annotated, Any
 
 import pytest
 from langchain.agents import create_agent
-from langchain.agents.middleware import HumanInTheLoopMiddleware, after_agent, after_model, before_agent
+from langchain.agents.middleware import (
+    HumanInTheLoopMiddleware,
+    ModelCallLimitMiddleware,
+    ToolCallLimitMiddleware,
+    after_agent,
+    after_model,
+    before_agent,
+)
 from langchain.tools import InjectedToolCallId
 from langchain_core.language_models import BaseChatModel
 from langchain_core.messages import (
@@ -177,6 +184,24 @@ def a_tool_whose_result_is_the_answer(world: World) -> Program:
 @PROGRAMS.append
 def a_subgraph_s_tool_whose_result_is_the_answer(world: World) -> Program:
     return program(chain(MessagesState, agent=agent_of(world, is_direct=True)).compile(), LOOK_THEN_REFUND)
+
+
+@PROGRAMS.append
+def a_limit_of_calls_in_a_run(world: World) -> Program:
+    return program(
+        agent_of(world, asks=False, middleware=[ToolCallLimitMiddleware(run_limit=1)]), LOOK_THEN_REFUND
+    )
+
+
+@PROGRAMS.append
+def a_subgraph_s_limit_of_requests_in_a_run(world: World) -> Program:
+    agent = agent_of(world, asks=False, middleware=[ModelCallLimitMiddleware(run_limit=2)])
+    return program(chain(MessagesState, agent=agent).compile(), LOOK_THEN_REFUND)
+
+
+@PROGRAMS.append
+def a_limit_that_an_approval_begins_anew(world: World) -> Program:
+    return program(agent_of(world, middleware=[ModelCallLimitMiddleware(run_limit=2)]), LOOK_THEN_REFUND)
 
 
 @PROGRAMS.append

@@ -16,6 +16,7 @@ from langgraph.checkpoint.base import WRITES_IDX_MAP, BaseCheckpointSaver, Check
 from langgraph.checkpoint.serde.types import _TranscriptWrite
 
 from ._langgraph_answer import Answer
+from ._langgraph_counts import Counts
 from ._langgraph_edits import EditingCodec
 from ._langgraph_questions import RESUME, Replies
 from ._langgraph_threads import INTERRUPT, MESSAGES, NO_OUTPUT
@@ -57,8 +58,11 @@ class _Unwritten(dict[str, int]):
 class Saver(BaseCheckpointSaver[int]):
     """What is put before `replay` is the state that the turn begins with, and is not logged."""
 
-    def __init__(self, thread: str, log: StepLog, codec: EditingCodec, answer: Answer) -> None:
+    def __init__(
+        self, thread: str, log: StepLog, codec: EditingCodec, answer: Answer, counts: Counts
+    ) -> None:
         super().__init__()
+        self._counts = counts
         self._thread, self._log, self._codec, self._answer = thread, log, codec, answer
         self._loop = asyncio.get_running_loop()
         # By namespace and id. The last is the latest: the ids' order depends on the servers' clocks.
@@ -142,7 +146,7 @@ class Saver(BaseCheckpointSaver[int]):
             except ValueError as error:
                 self._failure = error
                 raise
-        edits = self._codec.take_edits()
+        edits, counts = self._codec.take_edits(), self._counts.untracked(task_id, channels)
         self._add(
             namespace=namespace,
             id=config["configurable"]["checkpoint_id"],
@@ -152,6 +156,7 @@ class Saver(BaseCheckpointSaver[int]):
             within=self._answer.tasks_around(task_id) if is_shown else None,
             is_private=self._answer.is_private(task_id),
             edits=edits,
+            **({"counts": self._codec.encode(counts)} if counts else {}),
         )
         if not is_input:
             await self._store()
@@ -165,6 +170,7 @@ class Saver(BaseCheckpointSaver[int]):
         decode = self._codec.decode
         checkpoint, metadata = decode(found.head)
         checkpoint["channel_values"] = {key: decode(it) for key, it in found.values.items()}
+        checkpoint["channel_values"] |= self._counts.take(namespace)
         if namespace and id == FIRST_CHECKPOINT:
             checkpoint["channel_versions"] = _Unwritten.fromkeys(checkpoint["channel_versions"], 0)
         order = sorted(found.writes, key=lambda it: writes_sort_key(*it))
@@ -233,9 +239,13 @@ class Saver(BaseCheckpointSaver[int]):
             return
         for old, new in entry.get("edits", []):
             self._codec.edit(old, new)
+        # All calls of a subgraph with a memory have one namespace, and the next must not get this one's.
+        if "counts" in entry and not has_memory(entry["namespace"]):
+            self._counts.store(entry["namespace"], self._codec.decode(entry["counts"]))
         for index, (channel, value) in enumerate(entry["writes"]):
             key = entry["path"], entry["task"], WRITES_IDX_MAP.get(channel, index)
             if channel == INTERRUPT:
+                self._counts.clear()
                 self.questions = {it.id: it.value for it in self._codec.decode(value)} | self.questions
             if channel == INTERRUPT and key in own.writes:
                 old, new = (

@@ -23,6 +23,7 @@ from langgraph.types import PregelExecutableTask
 
 from ..turns import Turn
 from ..turns._attempt import log
+from ._langgraph_counts import Counts
 
 # The key under which a run's `configurable` has its `Siblings`.
 SIBLINGS = "__runnel_siblings"
@@ -34,7 +35,7 @@ class Siblings(BaseCallbackHandler):
     run_inline = raise_error = True
 
     def __init__(self, turn: Turn, patience: float) -> None:
-        self._turn = turn
+        self._turn, self.counts = turn, Counts()
         self.loop, self._patience = asyncio.get_running_loop(), patience
         # Whether a node has been left to be cancelled. A new attempt would repeat its effects.
         self.has_given_up = False
@@ -60,7 +61,9 @@ class Siblings(BaseCallbackHandler):
         self._running[ended] = namespace, step
         try:
             try:
-                return await tries
+                result = await tries
+                self.counts.note(task.id, task.writes)
+                return result
             finally:
                 del self._running[ended]
                 ended.set()

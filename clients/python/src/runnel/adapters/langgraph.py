@@ -142,7 +142,7 @@ class _GraphRun:
         # Nodes name what they keep in a store by this, so it is the conversation's.
         topic = turn._attempt._link._settings["topic"] if turn._attempt else ""
         thread = f"{topic}/{turn.conversation}"
-        self._saver = Saver(thread, StepLog(turn, own.step_name), self._codec, self.answer)
+        self._saver = Saver(thread, StepLog(turn, own.step_name), self._codec, self.answer, siblings.counts)
         self._graph: Graph = graph.copy({"checkpointer": self._saver})
         place: Any = {"configurable": {"thread_id": thread, "turn": turn}}
         self._place, self._thread = place, Thread(self._graph, place)
@@ -161,6 +161,7 @@ class _GraphRun:
         else:
             await self._keep_start((state := await self._state()).values)
             if not state.interrupts:
+                self._siblings.counts.go_on()
                 await self._advance(None)
         replies: dict[str, Reply] = {}
         tries: Counter[str] = Counter()
