@@ -145,12 +145,15 @@ async def test_topics_that_are_not_marked_for_turns_are_opened_only_with_admin(
     async with connect("ops --admin") as ops:
         for topic in ("turns", "turns.output"):
             await ops.admin.create_topic(topic, history=float("inf"))
-        async with connect("agent --send --consume") as client:
-            with pytest.raises(runnel.Refused, match="--holds-turns true"):
-                await Turns.open(client)
-            assert not any(topic.holds_turns for topic in await ops.admin.topics())
+        async with connect("ada --read") as reader, connect("agent --send --consume") as agent:
+            for client in (reader, agent):
+                with pytest.raises(runnel.Refused, match="--holds-turns true"):
+                    await Turns.open(client)
+                assert not any(topic.holds_turns for topic in await ops.admin.topics())
             await Turns.open(ops)
-            await Turns.open(client)
+            assert sum(topic.holds_turns for topic in await ops.admin.topics()) == 2
+            for client in (reader, agent):
+                await Turns.open(client)
     assert "could not mark" not in caplog.text
 
 
@@ -352,34 +355,55 @@ async def test_a_stop_reaches_a_handler_whose_step_waits_for_a_quota(
         await until(is_cancelled.is_set)
 
 
-@pytest.mark.xfail(strict=True, reason="a step waits for as long as its record is refused")
-async def test_a_step_that_a_quota_keeps_out_ends_by_its_deadline(guarded: Cluster, clean_loop: None) -> None:
-    has_result, is_refused = asyncio.Event(), asyncio.Event()
+@pytest.mark.parametrize(
+    ("full_in", "attempts", "runs_in"),
+    [("tool", 2, 1), ("first attempt", 2, 2), ("each attempt", 3, 2)],
+)
+async def test_a_step_that_a_quota_keeps_out_ends_by_its_deadline(
+    full_in: str, attempts: int, runs_in: int, guarded: Cluster, clean_loop: None
+) -> None:
+    """A quota that is full in each attempt stands for a text that overdraws a rate ahead of the step."""
+    runs: list[int] = []
+    endings: asyncio.Queue[type[BaseException]] = asyncio.Queue()
 
     async def answer(turn: Turn) -> AsyncIterator[str]:
+        is_full = {"first attempt": turn.attempt == 1, "each attempt": not turn.steps}
+        if is_full.get(full_in):
+            await fill_quota()
         try:
-            yield await turn.step("fill", fill_quota)
-        except runnel.Refused as error:
-            if error.code == Code.QUOTA_EXCEEDED:
-                is_refused.set()
+            yield await turn.step("tool", partial(tool, turn.attempt))
+        except BaseException as error:
+            endings.put_nowait(type(error))
+            raise
 
-    async def fill_quota() -> str:
+    async def tool(attempt: int) -> str:
+        runs.append(attempt)
+        if full_in == "tool":
+            await fill_quota()
+        return "result"
+
+    async def fill_quota() -> None:
+        await ops.admin.set_topic("turns", quota_stored_bytes=20_000)
         with pytest.raises(runnel.Refused, match="QUOTA_EXCEEDED"):
-            for _ in range(1000):
-                await agent.send("c", "x" * 10_000, topic="turns")
-        has_result.set()
-        return "x" * 10_000
+            while True:
+                await agent.send("c", "x", topic="turns")
 
     async with (
         client_of_turns(guarded, "ops --admin") as ops,
-        client_of_turns(guarded, "agent --send --consume --quota-stored-bytes 50KiB", 5) as agent,
+        client_of_turns(guarded, "agent --send --consume", 10) as agent,
         background() as spawn,
     ):
-        await (await Turns.open(ops)).send("c", "?")
+        await (turns := await Turns.open(ops)).send("c", "?")
         await agent.admin.describe()
+        await agent.send("c", "x" * 100_000, topic="turns")
         spawn((await Turns.open(agent)).serve(answer, deadline=PATIENCE))
-        await until(has_result.is_set)
-        await asyncio.wait_for(is_refused.wait(), 7)
+        for _ in range(attempts - 1):
+            # An error would pass for the tool's own.
+            assert await asyncio.wait_for(endings.get(), PATIENCE) is asyncio.CancelledError
+            await ops.admin.set_topic("turns", quota_stored_bytes=0)
+        await completed(turns, "c")
+        [turn] = await turns.read("c")
+        assert (turn["text"], turn["attempt"], runs) == ("result", attempts, [runs_in])
 
 
 async def test_a_step_that_is_too_large_for_a_quota_raises(guarded: Cluster, clean_loop: None) -> None:

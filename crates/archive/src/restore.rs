@@ -23,7 +23,7 @@ use runnel_store::{Folder, Identity, Loader, Opened, Options, Store};
 use crate::catalog::Catalog;
 use crate::erasures::Erasures;
 use crate::folders::{create_folder, is_ignored, names, sync_folder};
-use crate::format::{Blob, Plan, ShardManifest};
+use crate::format::{Blob, Names, Plan, ShardManifest};
 use crate::selection::Selection;
 use crate::shard_reader::{Item, check_block, read_messages, read_summary};
 use crate::{Archive, Error};
@@ -63,13 +63,14 @@ pub fn restore(archive: &Archive, plan: &Plan, address: &str, data: &Path) -> Re
         return Err(restored_before(plan, address));
     }
 
+    let (named_ids, replaced_addresses) = predecessors(archive, &catalog, plan)?;
     let identity = Identity {
         disk: member.founding_disk,
         secret: rand::random(),
         address: member.address.clone(),
         cluster: Some(plan.cluster.clone()),
-        replaced_addresses: replaced_addresses(archive, &catalog, plan)?,
-        named_ids: plan.named_ids.clone(),
+        replaced_addresses,
+        named_ids,
         ..Identity::default()
     };
 
@@ -93,13 +94,21 @@ pub fn restore(archive: &Archive, plan: &Plan, address: &str, data: &Path) -> Re
     clean_up().and_then(|()| sync_folder(data))
 }
 
-/// Where the archive knows of nodes of the clusters that the operator has named as replaced.
-fn replaced_addresses(archive: &Archive, catalog: &Catalog, plan: &Plan) -> Result<Vec<String>, Error> {
+/// The clusters that the restored nodes must keep calling, and where the archive knows of their nodes. Those are the ones that the
+/// operator has named as replaced, and the ones that those were calling in their turn.
+fn predecessors(archive: &Archive, catalog: &Catalog, plan: &Plan) -> Result<(Vec<u64>, Vec<String>), Error> {
     let (plans, backups) = (archive.plans()?.intact, catalog.backups.iter().flat_map(|it| &it.outline));
+    let (mut ids, mut unvisited) = (BTreeSet::new(), plan.named_ids.clone());
+    while let Some(id) = unvisited.pop() {
+        if ids.insert(id) {
+            unvisited.extend(plans.iter().filter(|it| it.cluster.id == id).flat_map(|it| &it.named_ids));
+        }
+    }
     let clusters = backups.map(|it| &it.cluster).chain(plans.iter().map(|it| &it.cluster));
-    let members = clusters.filter(|it| plan.named_ids.contains(&it.id)).flat_map(|it| &it.members);
+    let members = clusters.filter(|it| ids.contains(&it.id)).flat_map(|it| &it.members);
     let addresses = BTreeSet::from_iter(members.map(|member| member.address.clone()));
-    Ok(addresses.into_iter().filter(|address| plan.cluster.member_at(address).is_none()).collect())
+    let addresses = addresses.into_iter().filter(|address| plan.cluster.member_at(address).is_none());
+    Ok((ids.into_iter().collect(), addresses.collect()))
 }
 
 fn read_claim(unfinished: &Path) -> Option<String> {
@@ -149,10 +158,10 @@ fn check_plan(archive: &Archive, plan: &Plan) -> Result<(), Error> {
     {
         return refused(format!("has been replaced by plan {}", later.name()));
     }
-    if !plan.later_backups.is_empty() {
+    if !plan.later_backups.iter().eq((!plan.erasures.is_empty()).then_some(Names::RULES)) {
         return refused(
-            "is an earlier release's, and would leave out channels that later backups lack. If its cluster is running, start \
-             this node on an empty folder instead. Otherwise make a new plan"
+            "is an earlier release's, or a later one's, which leaves out other channels. If its cluster is running, start \
+             this node on an empty folder instead. Otherwise make a new plan, and restore every node with the same release"
                 .into(),
         );
     }
