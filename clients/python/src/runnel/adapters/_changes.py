@@ -60,13 +60,7 @@ class Changes:
         if (applied := self._applied.get(json.dumps(change["path"]))) is not None:
             return applied < order
         # Turns may share any other value than the step found, which then has their changes.
-        if _is_as_found(self._context, change):
-            return True
-        current = _objects.along(self._context, path := _decoded(change["path"]))[-1]
-        left = _values.decode(change["value"]) if "value" in change else ABSENT
-        if current is left or (current is not ABSENT and left is not ABSENT and _is_equal(current, left)):
-            return False
-        raise _values.Unstorable(f"the run lacks its context: {path} has changed since its tool ran")
+        return _is_as_found(self._context, change)
 
     def _apply(self, change: Json) -> None:
         path = _decoded(change["path"])
@@ -96,8 +90,6 @@ class Changes:
         is_alike = _objects.is_mutable(copy) and type(copy) is type(original)
         if is_alike and (is_named or _is_equal(copy, original)):
             _objects.put(self._context, path, original)
-        else:
-            raise _values.Unstorable(f"the run lacks its context: {path} is no longer at {source}")
 
     def has_applied(self, result: Json) -> bool:
         return any(
