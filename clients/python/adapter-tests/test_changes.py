@@ -223,3 +223,10 @@ def test_many_changes_that_are_too_large_together_are_refused(member: str | None
     assert len(json.dumps(result)) < 256 << 10
     with pytest.raises(_values.Unstorable, match="too large to be stored"):
         changes_of({"documents": {}}).restore([result])
+
+
+@pytest.mark.parametrize("totals", [[3, 1, 2], [2], [2, 1]])
+def test_an_object_that_has_moved_in_its_list_stays_one(totals: list[int]) -> None:
+    first, second = ({"all": [{"total": it} for it in each]} for each in ([1, 2], totals))
+    changes_of(second).restore([stored(changes_of(first), lambda: first.update(chosen=first["all"][1]))])
+    assert second["chosen"] is second["all"][totals.index(2)]

@@ -90,6 +90,10 @@ class Changes:
         is_alike = _objects.is_mutable(copy) and type(copy) is type(original)
         if is_alike and (is_named or _is_equal(copy, original)):
             _objects.put(self._context, path, original)
+        elif owners and isinstance(owners[-1], list | deque) and _objects.is_mutable(copy):
+            equal = [it for it in [*owners[-1]] if type(it) is type(copy) and _is_equal(copy, it)]
+            if len(equal) == 1:
+                _objects.put(self._context, path, equal[0])
 
     def has_applied(self, result: Json) -> bool:
         return any(
