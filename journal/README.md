@@ -475,3 +475,5 @@ When you add an entry, add one line for it to the list where it belongs.
 - [5312](5312-a-watch-takes-its-place-with-one-inspect.md) A watch takes its place with one inspect, and holds up no write.
 - [5260](5260-a-copy-is-its-whole-checkpoint.md) A copy is its whole checkpoint: reclaiming goes on beside an export, and only the files' removal waits.
 - [5261](5261-a-backup-of-snapshots-tells-the-cluster.md) A backup of snapshots tells the running cluster, and no design covers one that can't.
+- [5378](5378-what-no-replay-can-know-of-a-context.md) What no replay can know of a context.
+- [5379](5379-three-refusals-that-stay.md) Three refusals that stay: two 429s and a fork.

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import asyncio
+import contextlib
 import enum
 import json
 import operator
@@ -26,6 +27,7 @@ from langchain.agents.middleware import (
     ModelCallLimitMiddleware,
     SummarizationMiddleware,
 )
+from langchain.tools import ToolRuntime
 from langchain_core.language_models import BaseChatModel
 from langchain_core.messages import AIMessage, AIMessageChunk, RemoveMessage, SystemMessage
 from langchain_core.outputs import ChatGeneration, ChatGenerationChunk, ChatResult
@@ -40,7 +42,7 @@ from typing_extensions import TypedDict
 from runnel.adapters import langgraph
 from runnel.adapters._langgraph_values import Codec, Packer
 from runnel.adapters._step_log import pieces_of, texts_in
-from runnel.turns import Handler, Turn, Turns, TurnState
+from runnel.turns import Handler, Postpone, Turn, Turns, TurnState
 
 SECRET = "card 4111"
 IMAGE = {"type": "image", "source": {"type": "data", "mimeType": "image/png", "value": "iVBORw0KGgo="}}
@@ -482,6 +484,40 @@ async def test_a_tool_s_own_429_fails_the_turn_once_the_other_tool_is_stored(tur
         await ask(turns, "well?")
     cut = "The call was cut short, and may have had its effect."
     assert (shop.runs, shop.model.prompts[-1]) == (["mail"], ["do mail pay", "Wait", "paid", cut, "well?"])
+
+
+async def mails_beside_a_429(turns: Turns, postpones: bool) -> tuple[int, str]:
+    """A tool sends a mail, and then asks a model whose first answer is a 429."""
+
+    async def limit(_: Any) -> None:
+        if len(inner.prompts) == 1:
+            raise HttpError(429)
+
+    async def mail(order: str, runtime: ToolRuntime) -> str:
+        """Sends a mail."""
+        turn = runtime.config["configurable"]["turn"]
+        await turn.step("mail", lambda: shop.runs.append(order)) if postpones else shop.runs.append(order)
+        try:
+            return str((await inner.ainvoke("Sum it up.")).text)
+        except HttpError as error:
+            raise (Postpone(0) if postpones else error) from None
+
+    shop, inner = Shop(mail), Model(prompts=[], hook=limit)
+    async with answering(turns, shop.handler), contextlib.aclosing(turns.watch("c")) as events:
+        await turns.send("c", "do mail")
+        async for _ in events:
+            if (turn := await latest(turns))["ended_at"]:
+                break
+    return len(shop.runs), turn["status"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see docs/known-issues.md")
+async def test_a_graph_goes_on_after_a_429_inside_a_tool(turns: Turns) -> None:
+    assert await mails_beside_a_429(turns, postpones=False) == (1, "completed")
+
+
+async def test_a_tool_whose_effect_is_a_step_may_postpone_its_turn(turns: Turns) -> None:
+    assert await mails_beside_a_429(turns, postpones=True) == (1, "completed")
 
 
 async def test_a_turn_s_id_replaces_no_message(turns: Turns) -> None:

@@ -51,3 +51,25 @@ async def test_an_object_from_a_list_that_differs_in_each_attempt_stays_one(turn
         turns, changing(openai, context, lambda it: it.update(chosen=it["all"][0]), edit_chosen)
     )
     assert contexts[-1]["all"][0].card.endswith("edited")
+
+
+@both
+async def test_a_change_to_a_list_s_object_comes_back_beside_a_shared_one(
+    framework: Any, turns: Turns
+) -> None:
+    def context() -> Any:
+        contexts.append({"all": [shared, Customer(card="own")]})
+        return contexts[-1]
+
+    contexts, shared = list[Any](), Customer(card="old")
+    make = changing(framework, context, lambda it: setattr(it["all"][1], "card", "new"))
+    await approve_all(turns, make, lambda: setattr(shared, "card", "another turn's"))
+    assert [it.card for it in contexts[-1]["all"]] == ["another turn's", "new"]
+
+
+@both
+async def test_a_shared_list_that_has_been_emptied_is_not_filled_again(framework: Any, turns: Turns) -> None:
+    outbox: list[str] = []
+    make = changing(framework, lambda: {"outbox": outbox}, lambda it: it["outbox"].append("mail"))
+    await approve_all(turns, make, outbox.clear)
+    assert outbox == []
