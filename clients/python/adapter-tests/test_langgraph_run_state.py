@@ -326,3 +326,31 @@ async def test_a_graph_that_ends_at_any_other_result_does_not_show_it(turns: Tur
 
     async with answering(turns, handler_of(chain(MessagesState, call, ToolNode([look])))):
         assert "secret" not in str(await ask(turns, "hello"))
+
+
+REWRITES = {
+    "a summary in front": (lambda it: [AIMessage("sum"), *it[1:]], ["sum", "re one", "two"]),
+    "new ids": (lambda it: [masked(each, id=None) for each in it], ["one", "re one", "two"]),
+    "only a summary": (lambda it: [AIMessage("sum")], ["one", "re one", "two"]),
+}
+
+
+@pytest.mark.parametrize("how", REWRITES)
+async def test_a_history_that_a_failed_turn_has_rewritten_is_not_lost(turns: Turns, how: str) -> None:
+    (rewritten, kept), prompts = REWRITES[how], []
+
+    async def rewrite(state: MessagesState) -> Any:
+        if state["messages"][-1].text == "two":
+            await Model(prompts=[]).ainvoke("Sum it up.")
+            return {"messages": [RemoveMessage(REMOVE_ALL_MESSAGES), *rewritten(state["messages"])]}
+
+    def answer(state: MessagesState) -> Any:
+        prompts.append([it.text for it in state["messages"]])
+        if len(prompts) == 2:
+            raise KeyError
+        return {"messages": [AIMessage(f"re {prompts[-1][-1]}")]}
+
+    async with answering(turns, handler_of(chain(MessagesState, rewrite, answer))):
+        for message, status in [("one", "completed"), ("two", "failed"), ("three", "completed")]:
+            await ask(turns, message, status)
+    assert prompts[-1] == [*kept, "three"]

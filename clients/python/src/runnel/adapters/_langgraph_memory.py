@@ -125,15 +125,15 @@ class Memory:
         """The results of the parts that make `state` of this memory."""
         return pieces_of(Packer().pack([*self._changes_to(state, turn_id), ["end"]]))
 
-    def changes_to_start(self, messages: Any, turn_id: str) -> list[Any]:
-        """Those that make the graph's `messages` of this memory's, up to the turn's answer."""
+    def changes_to_start(self, messages: Any, turn_id: str) -> list[Any] | None:
+        """Those that make the graph's `messages` of this memory's, up to the turn's answer.
+
+        None if nothing tells the answer from what has taken the place of the whole history.
+        """
         earlier = self.messages[""]
-        ids = {it.id for it in earlier}
-        start = itertools.takewhile(
-            lambda it: it.id in ids or not isinstance(it, AIMessage | ToolMessage),
-            convert_to_messages(messages),
-        )
-        return [*_differences("", earlier, _mended([*start], f"{turn_id}/start"))]
+        if not (start := _start_of(convert_to_messages(messages), earlier)) and len(earlier) > 1:
+            return None
+        return [*_differences("", earlier, _mended(start, f"{turn_id}/start"))]
 
     def _changes_to(self, state: dict[str, dict[str, Any]], turn_id: str) -> Iterator[list[Any]]:
         for namespace, values in state.items():
@@ -150,6 +150,28 @@ class Memory:
 def start_of(changes: list[Any]) -> list[Piece]:
     """The results of the parts that have what `changes_to_start` has given. The latest count."""
     return pieces_of(Packer().pack([["start", changes]]))
+
+
+def _start_of(messages: list[BaseMessage], earlier: list[BaseMessage]) -> list[BaseMessage]:
+    """The answer follows all earlier messages, and the user's. A summary or an example may precede those."""
+    ids = {it.id for it in earlier}
+    has_asked = any(it.id == earlier[-1].id for it in messages)
+    known = (at for at, it in enumerate(messages) if it.id in ids or not (has_asked or _is_said(it)))
+    end = max(known, default=-1) + 1
+    start = [*messages[:end], *itertools.takewhile(lambda it: not _is_said(it), messages[end:])]
+    # The answer's parts have the turn's own calls.
+    calls = {call for it in earlier for call in _calls_in(it)}
+    return [it for it in start if calls.issuperset(_calls_in(it))]
+
+
+def _is_said(message: BaseMessage) -> bool:
+    return isinstance(message, AIMessage | ToolMessage)
+
+
+def _calls_in(message: BaseMessage) -> list[str | None]:
+    if isinstance(message, ToolMessage):
+        return [message.tool_call_id]
+    return [it["id"] for it in getattr(message, "tool_calls", ())]
 
 
 def _records_in(turn: TurnState, name: str) -> list[str]:

@@ -207,7 +207,8 @@ class _GraphRun:
         if not isinstance(messages := values.get(MESSAGES), list):
             # A checkpoint has no value for a channel of deltas.
             messages = (await self._state()).values.get(MESSAGES, [])
-        if (start := start_of(self.memory.changes_to_start(messages, self._turn.id))) != self._start:
+        changes = self.memory.changes_to_start(messages, self._turn.id)
+        if changes is not None and (start := start_of(changes)) != self._start:
             self._start = start
             for piece in start:
                 self.answer.parts.put_nowait(
