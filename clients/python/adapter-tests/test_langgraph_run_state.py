@@ -354,3 +354,12 @@ async def test_a_history_that_a_failed_turn_has_rewritten_is_not_lost(turns: Tur
         for message, status in [("one", "completed"), ("two", "failed"), ("three", "completed")]:
             await ask(turns, message, status)
     assert prompts[-1] == [*kept, "three"]
+
+
+async def test_what_a_finished_subgraph_has_said_outlasts_a_later_failure(turns: Turns) -> None:
+    def fail(_: Any) -> None:
+        raise KeyError
+
+    paying = chain(MessagesState, lambda _: {"messages": [AIMessage("Paid.")]})
+    async with answering(turns, handler_of(chain(MessagesState, paying, fail))):
+        assert (await ask(turns, "hello", "failed"))["text"] == "Paid."

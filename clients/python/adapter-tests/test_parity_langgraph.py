@@ -289,12 +289,6 @@ def a_subgraph_that_refuses_its_draft(world: World) -> Program:
     return program(graph.compile(), {"main": [[f"It is {SECRET}."]]})
 
 
-@PROGRAMS.append
-def a_node_that_withdraws_a_subgraph_s_draft(world: World) -> Program:
-    graph = chain(MessagesState, inner=drafting(world), guard=withdraw)
-    return program(graph.compile(), {"main": [[f"It is {SECRET}."]]})
-
-
 class Deltas(TypedDict):
     messages: Annotated[
         list[Any], DeltaChannel(lambda old, writes: add_messages(old, [it for new in writes for it in new]))

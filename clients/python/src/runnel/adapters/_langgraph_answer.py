@@ -66,6 +66,8 @@ class Answer(BaseCallbackHandler):
         # The text and the reasoning of the models' calls that are still streaming.
         self._streams: dict[UUID, dict[str, str]] = {}
         self._shown: Counter[Hashable] = Counter()
+        # Whether a subgraph's text has been shown after something that follows it.
+        self._is_out_of_order = False
 
     @property
     def is_right(self) -> bool:
@@ -107,15 +109,24 @@ class Answer(BaseCallbackHandler):
         scope = self._task_scopes.get(task, _Scope())
         return None if scope.is_hidden and scope.tasks else list(scope.tasks)
 
-    def is_private(self, task: str) -> bool:
-        """Whether the task's texts must wait. A subgraph's are not the graph's until it has kept them."""
-        is_inner = bool(self._task_scopes.get(task, _Scope()).tasks)
-        return task in self._private_tasks or (is_inner and task not in self._public_tasks)
+    def has_private_model(self, task: str) -> bool:
+        return task in self._private_tasks
+
+    def writes_drafts(self, task: str) -> bool:
+        """A subgraph's texts are not the graph's until it has kept them. A public model's have been shown."""
+        return bool(self._task_scopes.get(task, _Scope()).tasks) and task not in self._public_tasks
 
     def take_writes(self, entry: dict[str, Any], values: list[Any]) -> None:
         """`entry` is the saver's."""
         nodes = getattr(self._graph_at(namespace := entry["namespace"]), "nodes", ())
-        task = Task(entry["task"], namespace, entry["within"], entry.get("is_private", False), nodes)
+        task = Task(
+            entry["task"],
+            namespace,
+            entry["within"],
+            entry.get("is_private", False),
+            entry.get("writes_drafts", False),
+            nodes,
+        )
         self._written.take(task, values)
 
     def take_edit(self, old: BaseMessage, new: BaseMessage) -> None:
@@ -138,7 +149,7 @@ class Answer(BaseCallbackHandler):
         self.awaits_end = False
         # What has been held back can't be put before what has been shown.
         is_shown = [it for part, it in self._with_shown() if part["type"] in ("text", "tool_call")]
-        if not self.is_right or is_shown != sorted(is_shown, reverse=True):
+        if self._is_out_of_order or not self.is_right or is_shown != sorted(is_shown, reverse=True):
             return False
         self.catch_up()
         for result in self._direct_results(final):
@@ -167,11 +178,18 @@ class Answer(BaseCallbackHandler):
         for entry in self._written.answer() if not self.awaits_end else []:
             for part in _parts_of(entry):
                 due[gist := _gist(part)] += 1
-                waits = (entry.awaits_hooks or entry.is_held) and not (shows_calls and "arguments" in part)
+                waits = (entry.awaits_hooks or entry.is_held or entry.is_draft) and not (
+                    shows_calls and "arguments" in part
+                )
                 if due[gist] > self._shown[gist] and not waits:
+                    self._is_out_of_order |= entry.was_draft and self._is_overtaken(part)
                     self._shown[gist] += 1
                     self._put(self._messages.add(part, message := object()))
                     self._put(self._messages.end(message))
+
+    def _is_overtaken(self, part: Part) -> bool:
+        later = itertools.dropwhile(lambda it: it[0] is not part, self._with_shown())
+        return any(is_shown for it, is_shown in later if it["type"] in ("text", "tool_call"))
 
     def _with_shown(self) -> Iterator[tuple[Part, bool]]:
         due: Counter[Hashable] = Counter()

@@ -154,7 +154,8 @@ class Saver(BaseCheckpointSaver[int]):
             path=task_path,
             writes=[[channel, self._codec.encode(value)] for channel, value in writes],
             within=self._answer.tasks_around(task_id) if is_shown else None,
-            is_private=self._answer.is_private(task_id),
+            is_private=self._answer.has_private_model(task_id),
+            writes_drafts=self._answer.writes_drafts(task_id),
             edits=edits,
             **({"counts": self._codec.encode(counts)} if counts else {}),
         )

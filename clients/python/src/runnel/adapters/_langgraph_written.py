@@ -1,8 +1,8 @@
 """Says which of the messages that a graph's nodes have written are its answer, and which may be shown yet.
 
-An answer can only grow, and any later node may be a guardrail. So what a private model or a subgraph has
-written waits until the graph waits or ends. A message with calls must be shown before they run, so it waits
-only for the `after_model` hooks of its agent.
+An answer can only grow, and any later node may be a guardrail. So what a private model has written waits
+until the graph waits or ends, and a subgraph's other texts until the graph has kept them. A message with
+calls must be shown before they run, so it waits only for the `after_model` hooks of its agent.
 """
 
 from __future__ import annotations
@@ -30,8 +30,9 @@ class Task:
     namespace: str
     # The ids of the tasks that it is inside of, outermost first.
     within: list[str]
-    # Whether its texts wait until the graph waits or ends.
-    is_private: bool
+    has_private_model: bool
+    # Whether its texts wait until the outermost graph has kept them.
+    writes_drafts: bool
     # The names of its graph's nodes.
     nodes: Collection[str]
 
@@ -44,6 +45,9 @@ class Entry:
     awaits_hooks: bool
     # Whether it waits until the graph waits or ends.
     is_held: bool
+    # Whether it waits until the outermost graph has kept it, or has done so.
+    is_draft: bool = False
+    was_draft: bool = False
     is_removed: bool = False
     # The answer's parts for it, and the message that they were made of.
     parts: tuple[BaseMessage, list[Part]] | None = None
@@ -92,6 +96,7 @@ class Written:
         """The graph waits for a person, who is to see all that its hooks have passed."""
         for entry in self._all():
             entry.is_held &= entry.awaits_hooks
+            entry.is_draft &= entry.awaits_hooks
 
     def settle(self, final: Sequence[BaseMessage]) -> None:
         """The graph has ended with these messages. Its reducer may have dropped or changed any."""
@@ -101,7 +106,7 @@ class Written:
         free = [it for it in reversed(final) if not it.id or it.id not in known]
         unfound = []
         for entry in reversed(entries):
-            entry.awaits_hooks = entry.is_held = False
+            entry.awaits_hooks = entry.is_held = entry.is_draft = False
             if found := by_id.get(entry.message.id or ""):
                 entry.message, entry.is_removed = found, False
             elif not _take_alike(entry, free, lambda it: (it.type, it.content)):
@@ -142,7 +147,9 @@ def _entry_of(task: Task, message: BaseMessage, before: Entry | None) -> Entry:
     if isinstance(message, AIMessage):
         hooks = ".after_model" if entry.calls else (".after_model", ".after_agent")
         entry.awaits_hooks = any(it.endswith(hooks) for it in task.nodes)
-        entry.is_held = not entry.calls and (before.is_held if before else task.is_private)
+        entry.is_held = not entry.calls and (before.is_held if before else task.has_private_model)
+        entry.was_draft = not entry.calls and (before.was_draft if before else task.writes_drafts)
+        entry.is_draft = entry.was_draft and bool(task.within) and (not before or before.is_draft)
         if before and before.task.namespace == task.namespace:
             entry.awaits_hooks &= before.awaits_hooks
     return entry
