@@ -22,6 +22,7 @@ from pydantic import BaseModel, PrivateAttr, SecretStr
 
 from runnel.adapters import _values
 from runnel.adapters._changes import Changes
+from runnel.adapters._records import digest
 from runnel.turns import Turn
 
 
@@ -230,3 +231,10 @@ def test_an_object_that_has_moved_in_its_list_stays_one(totals: list[int]) -> No
     first, second = ({"all": [{"total": it} for it in each]} for each in ([1, 2], totals))
     changes_of(second).restore([stored(changes_of(first), lambda: first.update(chosen=first["all"][1]))])
     assert second["chosen"] is second["all"][totals.index(2)]
+
+
+def test_a_change_that_an_earlier_build_has_stored_comes_back() -> None:
+    before = digest(json.dumps(["dict", ["city", "Oslo"]]))
+    change = {"path": ["address"], "before": before, "rebinds": True, "value": ["dict", ["city", "Rome"]]}
+    changes_of(context := {"address": {"city": "Oslo"}}).restore([{"changes": [change], "order": 1}])
+    assert context == {"address": {"city": "Rome"}}

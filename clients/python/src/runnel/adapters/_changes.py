@@ -17,7 +17,7 @@ from typing import Any
 
 from ..turns import Turn
 from . import _objects, _values
-from ._differences import Json, Snapshot, digest_of
+from ._differences import Json, Snapshot, digest_of, outline_of
 from ._objects import ABSENT, COLLECTIONS, Path
 
 
@@ -138,7 +138,11 @@ def _has_place(owners: list[Any]) -> bool:
 def _is_as_found(context: Any, change: Json) -> bool:
     """An object that was saved, or outlasts the attempt, has the edits that the step made in it."""
     *owners, current = _objects.along(context, _decoded(change["path"]))
-    return _has_place(owners) and digest_of(current, context) in (change.get("before"), change.get("dropped"))
+    if not _has_place(owners):
+        return False
+    return change.get("before") == digest_of(current) or (
+        "found" in change and change["found"] == outline_of(current, context)
+    )
 
 
 def _keep_elements(current: Any, copies: Any, kept: list[int | None]) -> None:

@@ -1,8 +1,10 @@
 """Says as JSON how an application's context differs from what it was.
 
 A change has a `path`, and a `value` unless that was deleted, or else says why it is `lost`. `before` is a
-digest of what was there when the step began. If the step has also edited that object, `dropped` is its digest
-at the end. A change `rebinds` unless the same collection has been changed. Each of its `links` has a path
+digest of what was there. If the step has also edited that object, that includes the edits, and `found` is the
+object's outline from the step's start.
+
+A change `rebinds` unless the same collection has been changed. Each of its `links` has a path
 inside the value, and another path that leads to the same object. A list's `kept` has its former length, and
 then each object's former index, or null if it is new or another object has been put inside it.
 """
@@ -154,11 +156,11 @@ def _differing(first: _Pair) -> Iterator[_Pair]:
 
 def _change(pair: _Pair, context: Any) -> Json:
     before, after = pair.before, pair.after
-    change: Json = {"path": [], "before": _digest(before)}
+    change: Json = {"path": [], "before": before.digest or digest_of(before.value)}
     if before.value is not after.value:
         change["rebinds"] = True
-        if (dropped := digest_of(before.value, context)) != change["before"]:
-            change["dropped"] = dropped
+        if (found := _outline(before)) != outline_of(before.value, context):
+            change |= {"before": digest_of(before.value), "found": found}
     elif any(type(it) not in ATOMS for it in before.elements):
         change["kept"] = [len(before.elements), *_former_indexes(before, after)]
     try:
@@ -213,7 +215,7 @@ def _within_limit(changes: list[Json]) -> list[Json]:
 
 def _as_too_large(change: Json) -> Json:
     """It stands for its group. A replay that finds its place as the step did lacks them all."""
-    own = {name: it for name, it in change.items() if name in ("path", "before", "dropped", "rebinds")}
+    own = {name: it for name, it in change.items() if name in ("path", "before", "found", "rebinds")}
     return own | {"lost": "the step's changes are too large to be stored"}
 
 
@@ -221,21 +223,22 @@ def _encoded(path: Path) -> list[Any]:
     return [*map(_values.encode, path)]
 
 
-def digest_of(value: Any, context: Any) -> str:
+def digest_of(value: Any) -> str:
+    return "absent" if value is ABSENT else digest(json.dumps(_values.fingerprint(value)))
+
+
+def outline_of(value: Any, context: Any) -> str:
     """That of one of the context's values, as it is now."""
     is_atom = value is ABSENT or type(value) in ATOMS
-    return _digest(_as_node(value) if is_atom else Snapshot(context, value)._root)
+    return _outline(_as_node(value) if is_atom else Snapshot(context, value)._root)
 
 
 def _as_node(member: Any) -> _Node:
-    if type(member) is _Node:
-        return member
-    tree = _values.fingerprint(member)
-    return _Node(member, None, "absent" if member is ABSENT else digest(json.dumps(tree)))
+    return member if type(member) is _Node else _Node(member, None, digest_of(member))
 
 
-def _digest(root: _Node) -> str:
-    """That of a value as its snapshot has it, whatever has been changed in it since."""
+def _outline(root: _Node) -> str:
+    """A digest of a value as its snapshot has it, whatever has been changed in it since."""
     if root.digest is not None:
         return root.digest
     nodes, numbers, rows = [root], {id(root): 0}, list[Any]()
