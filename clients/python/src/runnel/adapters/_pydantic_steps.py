@@ -97,6 +97,17 @@ class _Caller:
     runs: Counter[str] = dataclasses.field(default_factory=Counter)
     # What those runs have added to its own run's usage, which that run's limits count.
     delegated: RunUsage = dataclasses.field(default_factory=RunUsage)
+    # An output function's run. Before such a function was a step, the runs inside it were named for that.
+    former: _Caller | None = None
+
+    def name_for(self, subject: str) -> str:
+        """That of the next run inside it."""
+        if self.former:
+            name = f"{self.former.name}/{subject}/{self.former.runs[subject] + 1}"
+            if f"model-{_prefix_of(name)}1" in self.steps._stored_steps:
+                return self.former.name_for(subject)
+        self.runs[subject] += 1
+        return f"{self.name}/{subject}/{self.runs[subject]}"
 
 
 _caller: contextvars.ContextVar[_Caller | None] = contextvars.ContextVar("caller", default=None)
@@ -233,7 +244,7 @@ class Steps(AbstractCapability[Any]):
             if self._tell:
                 await self._tell([])
             changes = self._changes.watch()
-            with self._calling(name) as caller:
+            with self._calling(name, is_output) as caller:
                 try:
                     live.append(await function())
                     outcome = _outcome_of(live[0])
@@ -272,7 +283,7 @@ class Steps(AbstractCapability[Any]):
                 ctx.usage.tool_calls += not (refusals or is_output)
                 self.count(delegated)
         if not live:
-            with self._calling(name):
+            with self._calling(name, is_output):
                 live.append(await function())
         if isinstance(live[0], (*_REFUSAL_ERRORS, ApprovalRequired, CallDeferred)):
             raise live[0]
@@ -300,8 +311,8 @@ class Steps(AbstractCapability[Any]):
         return self._outer is not None and (is_in_thread or not self._outer.is_running)
 
     @contextlib.contextmanager
-    def _calling(self, name: str) -> Iterator[_Caller]:
-        outside = _caller.set(caller := _Caller(self, name))
+    def _calling(self, name: str, is_output: bool = False) -> Iterator[_Caller]:
+        outside = _caller.set(caller := _Caller(self, name, former=_caller.get() if is_output else None))
         try:
             yield caller
         finally:
@@ -409,8 +420,7 @@ def _wrap_iter(original: Any) -> Any:
     def iter(self: Agent[Any, Any], user_prompt: Any = None, **options: Any) -> Any:
         caller, given = _caller.get(), options.get("capabilities") or []
         if caller and caller.is_running and not any(isinstance(it, Steps) for it in given):
-            caller.runs[subject := _subject_of(self, user_prompt, options, caller.steps.deps)] += 1
-            name = f"{caller.name}/{subject}/{caller.runs[subject]}"
+            name = caller.name_for(_subject_of(self, user_prompt, options, caller.steps.deps))
             options["capabilities"] = [*given, Steps(caller.steps._turn, name, outer=caller)]
         return original(self, user_prompt, **options)
 
