@@ -238,3 +238,13 @@ def test_a_change_that_an_earlier_build_has_stored_comes_back() -> None:
     change = {"path": ["address"], "before": before, "rebinds": True, "value": ["dict", ["city", "Rome"]]}
     changes_of(context := {"address": {"city": "Oslo"}}).restore([{"changes": [change], "order": 1}])
     assert context == {"address": {"city": "Rome"}}
+
+
+def test_a_replaced_object_may_have_its_equal_dates_as_one_or_two() -> None:
+    def move() -> None:
+        first["stay"]["moved"], first["stay"] = True, None
+
+    day = datetime.date(2030, 1, 1)
+    first, second = (dict[str, Any](stay={"from": day, "to": it}) for it in (day, day.replace()))
+    changes_of(second).restore([stored(changes_of(first), move)])
+    assert second == {"stay": None}

@@ -245,10 +245,12 @@ def _outline(root: _Node) -> str:
     for node in nodes:
         row: list[Any] = [type(node.value).__qualname__]
         for key, member in (node.members or {}).items():
-            if type(member) is _Node and id(member) not in numbers:
+            member = _as_node(member)
+            # An immutable value that is there twice comes back as two, so it counts by its content alone.
+            is_mutable = _objects.is_mutable(member.value)
+            if is_mutable and id(member) not in numbers:
                 numbers[id(member)] = len(nodes)
                 nodes.append(member)
-            content = [numbers[id(member)]] if type(member) is _Node else _values.fingerprint(member)
-            row.append([_values.fingerprint(key), content])
+            row.append([_values.fingerprint(key), numbers[id(member)] if is_mutable else member.digest])
         rows.append(node.digest or row)
     return digest(json.dumps(rows))
