@@ -9,6 +9,7 @@
 **Cause.** The error was held in a callback. That hears of each try, so it read LangGraph's frames to guess whether another would follow. With a `timeout` it runs in a task that lacks those frames, and under that timeout.
 
 **Fix.** The function that runs a task with all its tries is wrapped, so an error that leaves it is the last. The guess is gone. A failed node also waits for the step's `@task`s.
+A step is known by its checkpoint. The first version went by namespaces, and an independent test showed that it then waited for another graph that the same node had begun.
 
 **Left.** That wait still lasts up to `sibling_timeout`, and then says so in the log. Nothing tells a slow tool from one that waits for the failed node's work.
 

@@ -272,3 +272,24 @@ async def test_a_node_that_times_out_lets_the_others_end(turns: Turns) -> None:
     graph = StateGraph(MessagesState).add_node(hang, timeout=1).add_node(pay)
     async with answering(turns, handler_of(graph.add_edge(START, "hang").add_edge(START, "pay").compile())):
         assert (await ask(turns, "hello", "failed"))["text"] == "paid"
+
+
+async def test_a_failed_node_waits_for_no_other_graph_s(turns: Turns) -> None:
+    has_begun = asyncio.Event()
+
+    async def check(_: Any) -> None:
+        await has_begun.wait()
+        raise KeyError
+
+    async def pay(_: Any) -> None:
+        has_begun.set()
+        await asyncio.Event().wait()
+
+    async def both(state: Any) -> None:
+        runs = [asyncio.create_task(chain(MessagesState, it).ainvoke(state)) for it in (check, pay)]
+        await asyncio.wait(runs, return_when=asyncio.FIRST_EXCEPTION)
+        runs[1].cancel()
+        await asyncio.gather(*runs, return_exceptions=True)
+
+    async with answering(turns, handler_of(chain(MessagesState, both))):
+        await ask(turns, "hello")

@@ -41,8 +41,8 @@ class Siblings(BaseCallbackHandler):
         self.has_given_up = False
         # For each try of a node, the turn's steps that had begun before it.
         self._earlier_steps: dict[UUID, set[str]] = {}
-        # The end of each running task, with its namespace and its graph's step.
-        self._running: dict[asyncio.Event, tuple[str, int]] = {}
+        # The end of each running task, with its graph's step.
+        self._running: dict[asyncio.Event, object] = {}
 
     def on_chain_start(self, *_: Any, run_id: UUID, **more: Any) -> None:
         is_node = any(tag.startswith("graph:step:") for tag in more.get("tags") or ())
@@ -56,9 +56,9 @@ class Siblings(BaseCallbackHandler):
                 del self._turn._begun[name]
 
     async def run(self, task: PregelExecutableTask, tries: Awaitable[Any]) -> Any:
-        metadata, ended = task.config["metadata"], asyncio.Event()
-        namespace, step = metadata["langgraph_checkpoint_ns"], metadata["langgraph_step"]
-        self._running[ended] = namespace, step
+        # The checkpoints that its graph and those around it are at. A node's `@task`s have the same.
+        step, ended = {*task.config["configurable"]["checkpoint_map"].values()}, asyncio.Event()
+        self._running[ended] = step
         try:
             try:
                 result = await tries
@@ -70,18 +70,13 @@ class Siblings(BaseCallbackHandler):
         except Exception as error:
             # The error of a `@task` goes to its caller, and cancels nothing.
             if not isinstance(error, GraphBubbleUp) and task.path[-1] is not True:
-                await self._let_end(namespace[: namespace.rfind("|") + 1], step)
+                await self._let_end(step)
             raise
 
-    async def _let_end(self, graph: str, step: int) -> None:
-        """Waits for a step's nodes and their `@task`s, whose namespaces begin with `graph`."""
-
-        def running() -> list[asyncio.Event]:
-            return [it for it, (place, at) in self._running.items() if at == step and place.startswith(graph)]
-
+    async def _let_end(self, step: object) -> None:
         async def await_all() -> None:
-            while ends := running():
-                await ends[0].wait()
+            while running := [ended for ended, it in self._running.items() if it == step]:
+                await running[0].wait()
 
         try:
             await asyncio.wait_for(await_all(), self._patience)
