@@ -330,6 +330,7 @@ async def test_a_graph_that_ends_at_any_other_result_does_not_show_it(turns: Tur
 
 REWRITES = {
     "a summary in front": (lambda it: [AIMessage("sum"), *it[1:]], ["sum", "re one", "two"]),
+    "a shown summary": (lambda it: [AIMessage("sum"), *it[1:]], ["sum", "re one", "two"]),
     "new ids": (lambda it: [masked(each, id=None) for each in it], ["one", "re one", "two"]),
     "only a summary": (lambda it: [AIMessage("sum")], ["one", "re one", "two"]),
 }
@@ -341,7 +342,8 @@ async def test_a_history_that_a_failed_turn_has_rewritten_is_not_lost(turns: Tur
 
     async def rewrite(state: MessagesState) -> Any:
         if state["messages"][-1].text == "two":
-            await Model(prompts=[]).ainvoke("Sum it up.")
+            if "shown" not in how:
+                await Model(prompts=[]).ainvoke("Sum it up.")
             return {"messages": [RemoveMessage(REMOVE_ALL_MESSAGES), *rewritten(state["messages"])]}
 
     def answer(state: MessagesState) -> Any:

@@ -77,7 +77,11 @@ class Memory:
             self._apply(change, first)
         if turn["status"] == "failed" and changes[-1:] != [["end"]]:
             self.messages[""] = [it if it.id in earlier else _without_media(it) for it in self.messages[""]]
-        self.messages[""] += answer
+        # A summary may be both in front and in the answer.
+        added = {it.text for it in self.messages[""] if it.id not in earlier and _is_said(it)}
+        self.messages[""] += (
+            it for it in answer if not _is_said(it) or _calls_in(it) or it.text not in added
+        )
 
     def _apply(self, change: list[Any], first: Counter[str]) -> None:
         match change:
