@@ -234,6 +234,18 @@ def an_output_function(world: World) -> Program:
 
 
 @PROGRAMS.append
+def an_output_function_s_reply_that_a_validator_refuses(world: World) -> Program:
+    def say(text: str) -> str:
+        return text
+
+    def refuse(_: str) -> str:
+        raise pydantic_ai.AgentRunError("No.")
+
+    (agent := agent_of(world, output_type=pydantic_ai.ToolOutput(say))).output_validator(refuse)
+    return program(agent, {"main": [[Call("final_result", {"text": SECRET})]]}, has_own_history=False)
+
+
+@PROGRAMS.append
 def an_agent_inside_a_tool(world: World) -> Program:
     async def ask(ctx: RunContext[Any]) -> str:
         billing = agent_of(world, "billing", tools=[tool(world, "credit")])

@@ -162,7 +162,7 @@ class PydanticRun:
                     for own in self._add([*_files_of(response), *parts_of_response(response)]):
                         yield own
                 if isinstance(event, AgentRunResultEvent) and steps.has_judges:
-                    # Their arguments may have what a validator has taken out.
+                    # The answer may have only their output, and they have not been cut short.
                     after = itertools.chain(after, self._taking_back(steps.announced))
                 for own in after:
                     yield own

@@ -217,9 +217,11 @@ class Steps(AbstractCapability[Any]):
     async def _announce(self, call: ToolCallPart, messages: list[ModelMessage]) -> None:
         """Readers get no output before it is accepted, but a later model must hear of a cut call."""
         if self._tell:
-            parts = [_parts.tool_call(call.tool_call_id, call.tool_name, call.args_as_json_str())]
+            # A judge may yet refuse or redact what the model has written.
+            arguments = "{}" if self.has_judges else call.args_as_json_str()
+            parts = [_parts.tool_call(call.tool_call_id, call.tool_name, arguments)]
             last = next(it for it in reversed(messages) if isinstance(it, ModelResponse))
-            if thoughts := [it for it in last.parts if isinstance(it, ThinkingPart)]:
+            if thoughts := [it for it in last.parts if isinstance(it, ThinkingPart) and not self.has_judges]:
                 own = parts_of(dataclasses.replace(last, parts=[*thoughts, call]))
                 parts += own if len(own) == 1 else []
             self.announced.append(call.tool_call_id)
