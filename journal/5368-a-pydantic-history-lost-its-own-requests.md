@@ -17,6 +17,9 @@
 A kept request takes the place of the user's message or of its results, unless a wrapper has changed those. After a failed turn only its text counts.
 Pydantic AI holds its events back until the model's first chunk, and a stop may come before that. So the run's events pass through a queue, into which a hook can put parts.
 
+**Faults of the fix,** which an independent test found. The turn's own prompt was found by counting, so a processor that moved a reminder lost the user's message, and beside a summary nothing was kept.
+It is now the same object, or a copy with its timestamp, or a new one in a history whose prompts have kept their places. Otherwise nothing is kept, and the message stays as it was sent.
+
 **Left.** A summary, and a processor's edits of earlier requests or of responses, are not kept. A processor that does those runs over the whole history again. A loaded capability's instructions are given at the start of each later run, and not where it was loaded.
 
 **Tests.** `test_pydantic_requests.py`, and the programs with a processor and with enqueued messages. `compare` now lets a program name the tools that the manual says run again.

@@ -5,12 +5,15 @@ from __future__ import annotations
 import asyncio
 import json
 from collections.abc import AsyncIterator, Callable
+from dataclasses import replace
 from typing import Any
 
 import pytest
+from ag_ui.core import UserMessage
 from conftest import answering, latest
 from pydantic_ai import Agent, DeferredToolRequests, ModelRetry, Tool, ToolOutput
 from pydantic_ai.capabilities import Capability, Hooks, ProcessHistory
+from pydantic_ai.messages import ModelRequest, UserPromptPart
 from pydantic_ai.models.function import DeltaToolCall, FunctionModel
 from pydantic_ai.ui.ag_ui import AGUIAdapter
 from test_langgraph_run import IMAGE, ask, reply
@@ -152,6 +155,66 @@ async def test_a_summary_is_not_taken_for_the_user_s_message(turns: Turns) -> No
         for message in ("one", "two", "three"):
             await ask(turns, message)
     assert seen[-1] == ["one", "Done.", "two", "Done.", "three"]
+
+
+def remind(messages: list[Any]) -> list[Any]:
+    kept = (replace(it, parts=[each for each in it.parts if each.content != "brief"]) for it in messages)
+    return [*(it for it in kept if it.parts), ModelRequest.user_text_prompt("brief")]
+
+
+def copied(messages: list[Any]) -> list[Any]:
+    return [replace(it, parts=[*map(replace, it.parts)]) for it in messages]
+
+
+def made_anew(messages: list[Any]) -> list[Any]:
+    *earlier, last = messages[-1].parts
+    return [*messages[:-1], ModelRequest(parts=[*earlier, UserPromptPart(masked(last.content))])]
+
+
+PROCESSORS: dict[str, list[Any]] = {
+    "a reminder": [mask, remind],
+    "copies and a reminder": [copied, mask, remind],
+    "new parts": [made_anew],
+    "no responses": [mask, lambda them: [it for it in them if it.kind == "request"]],
+    "a summary": [mask, lambda them: [ModelRequest.user_text_prompt("summary"), them[-1]]],
+}
+
+
+@pytest.mark.parametrize("name", PROCESSORS)
+@pytest.mark.parametrize("wraps", [False, True])
+async def test_each_message_comes_back_once_and_masked(turns: Turns, name: str, wraps: bool) -> None:
+    def note(messages: list[Any]) -> list[Any]:
+        parts = (it for each in messages for it in each.parts if it.part_kind == "user-prompt")
+        seen[:] = [it.content for it in parts if it.content != "brief"]
+        return messages
+
+    def add_before(input: Any) -> None:
+        input.messages[:0] = [UserMessage(id="wrapper", content="context")] if wraps else []
+
+    def refuse_the_first(_: Any, *, request_context: Any, response: Any) -> Any:
+        if len(model.prompts) == 1:
+            raise KeyError
+        return response
+
+    seen, model = list[Any](), Model()
+    processors = map(ProcessHistory, [note, *PROCESSORS[name]])
+    handler = model.handler(
+        add_before, capabilities=[*processors, Hooks(after_model_request=refuse_the_first)]
+    )
+    async with answering(turns, handler):
+        for message, status in [("a 4111", "failed"), ("b 4111", "completed"), ("c 4111", "completed")]:
+            await ask(turns, message, status)
+        await ask(turns, "d")
+    assert seen == ["context"] * wraps + ["a ****", "b ****", "c ****", "d"]
+
+
+async def test_a_wrapper_s_last_message_does_not_pass_for_the_user_s(turns: Turns) -> None:
+    model = Model()
+    handler = model.handler(lambda it: it.messages.append(UserMessage(id="own", content="4111")), **MASKING)
+    async with answering(turns, handler):
+        for message in ("one", "two"):
+            await ask(turns, message)
+    assert model.prompts[-1] == ["one", "two", "****"]
 
 
 async def test_a_loaded_capability_stays_loaded(turns: Turns) -> None:

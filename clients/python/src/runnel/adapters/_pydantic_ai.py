@@ -104,7 +104,9 @@ class PydanticRun:
         self._steps.append(steps := Steps(self._turn, name, earlier, tell=stream.put))
         is_text = _is_text(options.get("output_type") or adapter.agent.output_type)
         filters = Filters(stream.put, lambda: steps.has_judges or not is_text)
-        requests, sanitize = Requests(stream.put, steps.output_tools), adapter.sanitize_messages
+        users = [it.id for it in reversed(adapter.run_input.messages) if it.role == "user"]
+        added = users.index(self._turn.id) if self._turn.id in users else len(users)
+        requests, sanitize = Requests(stream.put, steps.output_tools, added), adapter.sanitize_messages
         adapter.sanitize_messages = lambda *given, **more: self._restored(
             sanitize(*given, **more), adapter.run_input.messages
         )

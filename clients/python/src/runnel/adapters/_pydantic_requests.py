@@ -8,8 +8,10 @@ the place of the user's message or of the results that it was made of (journal 5
 from __future__ import annotations
 
 import dataclasses
+import itertools
 import json
 import uuid
+from collections import Counter
 from collections.abc import Callable, Iterator, Sequence
 from typing import Any
 
@@ -44,15 +46,20 @@ _LEFT_OUT = "[An attachment has been left out.]"
 
 
 class Requests(AbstractCapability[Any]):
-    """For one run. `tell` returns once the answer has the parts."""
+    """For one run. `tell` returns once the answer has the parts.
 
-    def __init__(self, tell: Tell, output_tools: set[str]) -> None:
-        self._tell, self._output_tools = tell, output_tools
+    `added` is how many messages in the user's role a wrapper has put after the turn's own.
+    """
+
+    def __init__(self, tell: Tell, output_tools: set[str], added: int) -> None:
+        self._tell, self._output_tools, self._added = tell, output_tools, added
         # The ids of the latest response's calls. None before the first.
         self._calls: list[str] | None = None
-        # What the events have said of the next request, and how many prompts of earlier turns it begins with.
+        # What the events have said of the next request.
         self._known: list[bytes] = []
-        self._earlier_prompts, self._prompts, self._had_response = 0, 0, False
+        # The history's prompts before the processors, and the indexes of those that begin the next request.
+        self._prompts: list[UserPromptPart] = []
+        self._asked = range(0)
 
     def get_ordering(self) -> CapabilityOrdering:
         return CapabilityOrdering(position="innermost")
@@ -63,10 +70,10 @@ class Requests(AbstractCapability[Any]):
             self._calls = [it.tool_call_id for it in calls if it.tool_name not in self._output_tools]
         elif isinstance(node, ModelRequestNode):
             messages = [*(it for it in ctx.messages if it is not node.request), node.request]
-            tail = _after(messages, None) or []
-            self._had_response = len(tail) < len(messages)
-            self._prompts = sum(isinstance(it, UserPromptPart) for it in _parts_in(tail))
-            self._earlier_prompts = self._prompts - 1 if self._calls is None else 0
+            self._prompts = _prompts_in(messages)
+            end = len(self._prompts) - (self._added if self._calls is None else 0)
+            count = 1 if self._calls is None else len(_prompts_in(_after(messages, None) or []))
+            self._asked = range(max(end - count, 0), end)
             said = (
                 it for it in _parts_in(self._own(messages)) if isinstance(it, ToolReturnPart | UserPromptPart)
             )
@@ -85,21 +92,27 @@ class Requests(AbstractCapability[Any]):
         return [] if all(isinstance(it, ToolReturnPart) for it in _parts_in(own)) else self._parts_of(own)
 
     def _own(self, messages: Sequence[ModelMessage]) -> list[ModelMessage]:
-        """What the run has added since its latest response. Nothing if a summary has taken in more."""
-        if (tail := _after(messages, self._calls)) is None:
-            return []
-        parts = [it for it in _parts_in(tail) if it.part_kind in _KEPT]
+        """What the run has added since its latest response."""
+        if self._calls:
+            tail = _after(messages, self._calls) or []
+            parts = [*_parts_in(tail)]
+        else:
+            tail, parts = self._from_prompt(messages)
         parts = [
             it for it in parts if not isinstance(it, ToolReturnPart) or it.tool_call_id in (self._calls or ())
         ]
-        if not self._calls:
-            prompts = [at for at, it in enumerate(parts) if isinstance(it, UserPromptPart)]
-            has_summary = self._had_response and len(tail) == len(messages) and len(prompts) > self._prompts
-            if has_summary or (self._calls is None and len(prompts) <= max(self._earlier_prompts, 0)):
-                return []
-            parts = parts[prompts[max(self._earlier_prompts, 0)] if self._calls is None else 0 :]
-        kept = {*map(id, parts)}
+        kept = {id(it) for it in parts if it.part_kind in _KEPT}
         return _with_parts(tail, lambda it: _bare(it) if id(it) in kept else None)
+
+    def _from_prompt(self, messages: Sequence[ModelMessage]) -> tuple[list[ModelMessage], list[Any]]:
+        """The messages and the parts from the request's own prompt on. Nothing if that can't be told."""
+        now = _counterparts(self._prompts, _prompts_in(messages))
+        if not self._asked or (first := now[self._asked[0]]) is None:
+            return [], []
+        start = next(at for at, it in enumerate(messages) if any(each is first for each in it.parts))
+        others = {id(it) for at, it in enumerate(now) if at not in self._asked}
+        parts = itertools.dropwhile(lambda it: it is not first, _parts_in(messages[start:]))
+        return [*messages[start:]], [it for it in parts if id(it) not in others]
 
     def _parts_of(self, own: list[ModelMessage]) -> list[Part]:
         text = json.dumps({"calls": self._calls or [], "messages": [*map(packed, own)]})
@@ -234,6 +247,23 @@ def _after(messages: Sequence[ModelMessage], calls: list[str] | None) -> list[Mo
         ):
             return [*messages[at + 1 :]]
     return None if calls else [*messages]
+
+
+def _prompts_in(messages: Sequence[ModelMessage]) -> list[UserPromptPart]:
+    return [it for it in _parts_in(messages) if isinstance(it, UserPromptPart)]
+
+
+def _counterparts(before: list[UserPromptPart], after: list[UserPromptPart]) -> list[UserPromptPart | None]:
+    """What a processor has made of each prompt: the same object, a copy, or a new one in its place."""
+    same = {id(it) for it in after}
+    counts = Counter(it.timestamp for it in [*before, *after])
+    copies = {it.timestamp: it for it in after if counts[it.timestamp] == 2}
+    found = [it if id(it) in same else copies.get(it.timestamp) for it in before]
+    if len(before) == len(after) and all(
+        it is None or it is now for it, now in zip(found, after, strict=True)
+    ):
+        return [*after]
+    return found
 
 
 def _parts_in(messages: Sequence[ModelMessage]) -> Iterator[Any]:
