@@ -15,10 +15,12 @@ import pytest
 from conftest import answering, latest
 from langchain.agents import create_agent
 from langchain_core.messages import AIMessage, HumanMessage, RemoveMessage, ToolMessage
+from langchain_core.tools import tool
 from langgraph.func import task
-from langgraph.graph import MessagesState
+from langgraph.graph import START, MessagesState, StateGraph
 from langgraph.graph.message import REMOVE_ALL_MESSAGES
 from langgraph.prebuilt import ToolNode
+from langgraph.pregel.remote import RemoteGraph
 from langgraph.types import interrupt
 from pydantic import BaseModel, PrivateAttr
 from test_langgraph_run import BLOCK, IMAGE, Model, Shop, State, ask, chain, handler_of, reply
@@ -324,7 +326,12 @@ async def test_a_graph_that_ends_at_any_other_result_does_not_show_it(turns: Tur
         """Looks."""
         return "secret"
 
-    async with answering(turns, handler_of(chain(MessagesState, call, ToolNode([look])))):
+    namesake = create_agent(Model(prompts=[]), [tool(look, return_direct=True)])
+    graph = StateGraph(MessagesState).add_sequence([("call", call), ("tools", ToolNode([look]))])
+    graph.add_node("other", namesake).add_node(
+        "remote", RemoteGraph("far", url="http://127.0.0.1:1", api_key="none")
+    )
+    async with answering(turns, handler_of(graph.add_edge(START, "call").compile())):
         assert "secret" not in str(await ask(turns, "hello"))
 
 

@@ -166,10 +166,11 @@ class Answer(BaseCallbackHandler):
         if not last:
             return []
         graphs = self._graph, *(it for _, it in self._graph.get_subgraphs(recurse=True))
-        nodes = (
-            getattr(node.bound, "tools_by_name", {}) for graph in graphs for node in graph.nodes.values()
-        )
-        direct = {name for tools in nodes for name, it in tools.items() if it.return_direct}
+        # A remote graph has no nodes here.
+        nodes = (node.bound for graph in graphs for node in getattr(graph, "nodes", {}).values())
+        tools = [it for node in nodes for it in getattr(node, "tools_by_name", {}).values()]
+        # Nothing says which of two tools of one name has given a result.
+        direct = {it.name for it in tools} - {it.name for it in tools if not it.return_direct}
         return [it for it in last if it.name in direct and it.status != "error"]
 
     def catch_up(self, shows_calls: bool = False) -> None:
