@@ -9,7 +9,8 @@
 **A sibling,** which the fix's test found. A mask that was made in place was lost at a takeover, since the user's message was stored as a reference, and only whole messages are watched. It is now stored whole.
 
 **A fault of the fix,** which an independent test found. The answer was taken to begin at the first new message of the assistant's, so a summary in front made a stop erase all behind it. It now begins after the last earlier message and the user's.
+The same test showed that a retrieved document which the model had refused then failed every later turn. So a failed turn's changes count only if the user's text is no longer there whole, and its additions only if they replace that message.
 
 **Cost.** A turn stores its message once more. A graph that trims or summarises its history has one more step in that turn.
 
-**Tests.** `test_a_masked_message_stays_masked_after_an_unfinished_turn`, `test_a_history_that_a_failed_turn_has_rewritten_is_not_lost`, and the program `a_hook_that_edits_the_user_s_message_in_place`.
+**Tests.** `test_a_masked_message_stays_masked_after_an_unfinished_turn`, `test_a_history_that_a_stopped_turn_has_rewritten_is_not_lost`, and the program `a_hook_that_edits_the_user_s_message_in_place`.

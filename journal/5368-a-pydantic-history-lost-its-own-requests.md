@@ -14,7 +14,7 @@
 | A part for each of the three | The next kind of part would be lost again. Not built. |
 | **Store a request where it differs from what the events said** | Chosen. A plain run stores nothing more. |
 
-A kept request takes the place of the user's message or of its results, unless a wrapper has changed those. After a failed turn only its text counts.
+A kept request takes the place of the user's message or of its results, unless a wrapper has changed those. After a failed turn only the text of its results and a mask of its prompt count, since a document that a processor had added would fail every later turn.
 Pydantic AI holds its events back until the model's first chunk, and a stop may come before that. So the run's events pass through a queue, into which a hook can put parts.
 
 **Faults of the fix,** which an independent test found. The turn's own prompt was found by counting, so a processor that moved a reminder lost the user's message, and beside a summary nothing was kept.

@@ -344,7 +344,7 @@ REWRITES = {
 
 
 @pytest.mark.parametrize("how", REWRITES)
-async def test_a_history_that_a_failed_turn_has_rewritten_is_not_lost(turns: Turns, how: str) -> None:
+async def test_a_history_that_a_stopped_turn_has_rewritten_is_not_lost(turns: Turns, how: str) -> None:
     (rewritten, kept), prompts = REWRITES[how], []
 
     async def rewrite(state: MessagesState) -> Any:
@@ -353,14 +353,15 @@ async def test_a_history_that_a_failed_turn_has_rewritten_is_not_lost(turns: Tur
                 await Model(prompts=[]).ainvoke("Sum it up.")
             return {"messages": [RemoveMessage(REMOVE_ALL_MESSAGES), *rewritten(state["messages"])]}
 
-    def answer(state: MessagesState) -> Any:
+    async def answer(state: MessagesState) -> Any:
         prompts.append([it.text for it in state["messages"]])
         if len(prompts) == 2:
-            raise KeyError
+            await turns.stop("c")
+            await asyncio.Event().wait()
         return {"messages": [AIMessage(f"re {prompts[-1][-1]}")]}
 
     async with answering(turns, handler_of(chain(MessagesState, rewrite, answer))):
-        for message, status in [("one", "completed"), ("two", "failed"), ("three", "completed")]:
+        for message, status in [("one", "completed"), ("two", "stopped"), ("three", "completed")]:
             await ask(turns, message, status)
     assert prompts[-1] == [*kept, "three"]
 
@@ -372,3 +373,24 @@ async def test_what_a_finished_subgraph_has_said_outlasts_a_later_failure(turns:
     paying = chain(MessagesState, lambda _: {"messages": [AIMessage("Paid.")]})
     async with answering(turns, handler_of(chain(MessagesState, paying, fail))):
         assert (await ask(turns, "hello", "failed"))["text"] == "Paid."
+
+
+@pytest.mark.parametrize("is_masked", [False, True])
+@pytest.mark.parametrize("is_inside", [False, True])
+async def test_a_document_that_has_failed_a_turn_fails_no_later_one(
+    turns: Turns, is_inside: bool, is_masked: bool
+) -> None:
+    def retrieve(state: MessagesState) -> Any:
+        if "card" in (asked := state["messages"][-1]).text:
+            own = masked(asked, content=f"document {asked.text}") if is_inside else HumanMessage("document")
+            return {"messages": [own, *([masked(asked)] if is_masked else [])]}
+
+    def answer(state: MessagesState) -> None:
+        prompts.append([it.text for it in state["messages"]])
+        assert len(prompts) > 1
+
+    prompts: list[Any] = []
+    async with answering(turns, handler_of(chain(MessagesState, retrieve, answer))):
+        await ask(turns, "card 4111", "failed")
+        await ask(turns, "go on")
+    assert prompts[-1] == ["card ****" if is_masked else "card 4111", "go on"]

@@ -303,3 +303,28 @@ async def test_an_accepted_output_s_call_does_not_pass_for_one_that_was_cut_shor
         assert (await ask(turns, "do card", "failed"))["text"] == "card ****"
         await ask(turns, "bye", "failed")
     assert model.prompts[-1] == ["do card", "bye"]
+
+
+@pytest.mark.parametrize("ending", ["fail", "stock fail"])
+@pytest.mark.parametrize("is_inside", [False, True])
+async def test_a_document_that_has_failed_a_turn_fails_no_later_one(
+    turns: Turns, ending: str, is_inside: bool
+) -> None:
+    def retrieve(messages: list[Any]) -> list[Any]:
+        if (last := messages[-1].parts[-1]).content == "bye":
+            return messages
+        if is_inside and last.part_kind == "user-prompt":
+            last.content = f"document {last.content}"
+        return [*messages, ModelRequest.user_text_prompt("<document>")]
+
+    def note(messages: list[Any]) -> list[Any]:
+        seen[:] = [it.content for each in messages if each.kind == "request" for it in each.parts]
+        return messages
+
+    seen, model = list[Any](), Model()
+    async with answering(
+        turns, model.handler(tools=[stock], capabilities=[*map(ProcessHistory, [retrieve, note])])
+    ):
+        await ask(turns, f"do {ending}", "failed")
+        await ask(turns, "bye")
+    assert seen == [f"do {ending}", *["stock 7"] * ending.count("stock"), "bye"]

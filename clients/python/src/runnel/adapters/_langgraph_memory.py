@@ -68,7 +68,10 @@ class Memory:
             asked, *answer = list[BaseMessage]([_asked(turn["content"], turn["id"])])
         else:
             asked, *answer = _messages_in(turn)
-            changes += [it for change in changes if change[0] == "start" for it in change[1]]
+            start = [it for change in changes if change[0] == "start" for it in change[1]]
+            changes += (
+                _masks_in(start, _asked(turn["content"], turn["id"])) if turn["status"] == "failed" else start
+            )
         earlier = {it.id for it in self.messages[""]}
         self.messages[""].append(asked)
         # How many messages have been put at the start of each namespace.
@@ -166,6 +169,15 @@ def _start_of(messages: list[BaseMessage], earlier: list[BaseMessage]) -> list[B
     # The answer's parts have the turn's own calls.
     calls = {call for it in earlier for call in _calls_in(it)}
     return [it for it in start if calls.issuperset(_calls_in(it))]
+
+
+def _masks_in(changes: list[Any], asked: BaseMessage) -> list[Any]:
+    """What a failed turn has added may be why it failed. Its changes count only if they mask its message."""
+    is_removed = any(it[0] == "remove" and asked.id in it[2] for it in changes)
+    kept = [it for it in changes if is_removed or it[0] == "replace"]
+    written = [_CODEC.decode(it[2]) for it in kept if it[0] != "remove"]
+    own = [it.text for it in written if is_removed or it.id == asked.id]
+    return kept if (own or is_removed) and not any(asked.text in it for it in own) else []
 
 
 def _is_said(message: BaseMessage) -> bool:

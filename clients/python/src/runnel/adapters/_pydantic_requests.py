@@ -162,10 +162,17 @@ def with_requests(
         if not calls and turn.id in users:
             number = sum(it["type"] == _parts.USER_MESSAGE for it in turn.parts[:index])
             if (user := users[users.index(turn.id) + number]) in prompts and user not in skipped:
-                for_prompts[id(prompts[user])] = own
+                for_prompts[id(prompts[user])] = _mask_of(prompts[user], own) if turn.is_suspect else own
         elif skipped.isdisjoint(calls) and (caller := _caller_of(calls, turn, index, turns, messages)):
-            after_responses[id(caller)] = own
+            results = _with_parts(own, lambda it: it if isinstance(it, ToolReturnPart) else None)
+            after_responses[id(caller)] = results if turn.is_suspect else own
     return [*_replacing_prompts(_replacing_results(messages, after_responses, owners), for_prompts)]
+
+
+def _mask_of(prompt: UserPromptPart, own: list[ModelMessage]) -> list[ModelMessage]:
+    """What a processor has added may be why the model refused. Only a mask of the prompt counts."""
+    edited = [it for it in _prompts_in(own)[:1] if _text_of(prompt) not in _text_of(it)]
+    return [ModelRequest(parts=edited or [prompt])]
 
 
 def _records_in(turns: list[Answered]) -> Iterator[tuple[Answered, int, list[str], list[ModelMessage]]]:
