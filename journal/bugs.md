@@ -1055,3 +1055,4 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [5265](5265-two-builds-restored-one-plan-differently.md) Two builds restored one plan differently.
 - [5266](5266-a-failed-erasure-took-a-living-channel.md) A failed erasure took a living channel out of every backup.
 - [5377](5377-an-object-that-had-moved-came-back-as-a-copy.md) An object that had moved in its list came back as a copy.
+- [5380](5380-a-moved-key-dropped-a-later-change.md) A key that had moved in its dict dropped a later change.

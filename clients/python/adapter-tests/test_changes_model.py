@@ -46,7 +46,7 @@ def shape(context: Any) -> Any:
         return ("object", numbers[id(value)]) if id(value) in numbers else value
 
     return [
-        (type(it), {key: of(child) for key, child in _objects.children_of(it).items()})
+        (type(it), [(key, of(child)) for key, child in _objects.children_of(it).items()])
         for it in objects_in(context)
     ]
 
@@ -66,6 +66,9 @@ def change(context: Any, draw: random.Random) -> None:
         setattr(owner, draw.choice("ab"), value)
     elif draw.random() < 0.2:
         owner.pop(draw.choice([*owner, None]), None)
+    elif owner and draw.random() < 0.3:
+        key = draw.choice([*owner])
+        owner[key] = owner.pop(key)
     else:
         owner[draw.choice([*owner, draw.random()])] = value
 

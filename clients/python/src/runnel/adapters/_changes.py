@@ -38,7 +38,7 @@ class Changes:
             # Steps that run side by side are stored in the order of their ends.
             order = len(self._turn.steps) + len(self._turn._storing)
             changes = before.changes()
-            self._applied |= {json.dumps(it["path"]): order for it in changes}
+            self._applied |= {_key_of(it): order for it in changes}
             lost = {"lost": True} if any("lost" in it for it in changes) else {}
             return {"changes": changes, "order": order} | lost if changes else {}
 
@@ -51,13 +51,13 @@ class Changes:
             # All are judged first, since one place may hold an object that another's change edits.
             for change in [it for it in result["changes"] if self._is_due(it, result["order"])]:
                 self._apply(change)
-                self._applied[json.dumps(change["path"])] = result["order"]
+                self._applied[_key_of(change)] = result["order"]
                 links += change.get("links", [])
             for path, source in links:
                 self._link(_decoded(path), _decoded(source))
 
     def _is_due(self, change: Json, order: int) -> bool:
-        if (applied := self._applied.get(json.dumps(change["path"]))) is not None:
+        if (applied := self._applied.get(_key_of(change))) is not None:
             return applied < order
         # Turns may share any other value than the step found, which then has their changes.
         return _is_as_found(self._context, change)
@@ -65,6 +65,11 @@ class Changes:
     def _apply(self, change: Json) -> None:
         path = _decoded(change["path"])
         *owners, current = _objects.along(self._context, path)
+        if "last" in change:
+            keys = _decoded(change["last"]) if isinstance(current, dict) else []
+            for key in (it for it in keys if it in current):
+                current[key] = current.pop(key)
+            return
         if not _has_place(owners):
             raise _values.Unstorable(f"the run's context has no place for a stored change of {path}")
         if "lost" in change:
@@ -96,13 +101,12 @@ class Changes:
                 _objects.put(self._context, path, equal[0])
 
     def has_applied(self, result: Json) -> bool:
-        return any(
-            self._applied.get(json.dumps(it["path"]), -1) >= result["order"] for it in result["changes"]
-        )
+        return any(self._applied.get(_key_of(it), -1) >= result["order"] for it in result["changes"])
 
     def keep(self, results: Iterable[Json]) -> Callable[[], None]:
         """Gives a function that undoes later changes in the places that these steps have changed."""
-        paths = {json.dumps(it["path"]): it["path"] for result in results for it in result["changes"]}
+        changes = (it for result in results for it in result["changes"] if "last" not in it)
+        paths = {json.dumps(it["path"]): it["path"] for it in changes}
         undoings = [_objects.keep(self._context, _decoded(it)) for it in paths.values()]
 
         def undo() -> None:
@@ -127,6 +131,11 @@ def without_lost(result: Json) -> Json:
     )
 
 
+def _key_of(change: Json) -> str:
+    """A dict's order is a place of its own."""
+    return json.dumps(change["path"]) + ("order" if "last" in change else "")
+
+
 def _in_order(results: Iterable[Json]) -> list[Json]:
     return sorted((it for it in results if "changes" in it), key=lambda it: it["order"])
 
@@ -140,6 +149,8 @@ def _is_as_found(context: Any, change: Json) -> bool:
     *owners, current = _objects.along(context, _decoded(change["path"]))
     if not _has_place(owners):
         return False
+    if "last" in change:
+        return isinstance(current, dict) and change["before"] == digest_of([*current])
     return change.get("before") == digest_of(current) or (
         "found" in change and change["found"] == outline_of(current, context)
     )

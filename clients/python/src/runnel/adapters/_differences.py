@@ -1,17 +1,21 @@
 """Says as JSON how an application's context differs from what it was.
 
 A change has a `path`, and a `value` unless that was deleted, or else says why it is `lost`. `before` is a
-digest of what was there. If the step has also edited that object, that includes the edits, and `found` is the
-object's outline from the step's start.
+digest of what was there. For an object that has been replaced, that includes the step's edits, and `found`
+is its outline from the step's start.
 
 A change `rebinds` unless the same collection has been changed. Each of its `links` has a path
 inside the value, and another path that leads to the same object. A list's `kept` has its former length, and
 then each object's former index, or null if it is new or another object has been put inside it.
+
+A change with `last` changes no value. Those keys have moved to the end of the dict at its path, and its
+`before` is a digest of that dict's keys.
 """
 
 from __future__ import annotations
 
 import contextlib
+import itertools
 import json
 from collections import deque
 from collections.abc import Iterator
@@ -28,6 +32,8 @@ Json = dict[str, Any]
 _MAX_BYTES = 224 << 10
 # So many of the members that do not fit are named. One that a replay lacks is enough to fail it.
 _MAX_LOST = 32
+# The bytes for the order of keys. Beyond that it is left out, since the dicts are equal without it.
+_MAX_MOVES = 16 << 10
 
 
 @dataclass(slots=True)
@@ -83,10 +89,13 @@ class Snapshot:
     def changes(self) -> list[Json]:
         """Those since this snapshot was made."""
         last = Snapshot(self._context)
-        pairs = _differing(_Pair(self._root, last._root, []))
-        changes = _without_resources([(it, _change(it, self._context)) for it in pairs])
+        moves: list[Json] = []
+        pairs = _differing(_Pair(self._root, last._root, []), moves)
+        changes = _without_resources([(it, _change(it)) for it in pairs])
         last._link([(pair, it) for pair, it in changes if "value" in it])
-        return _within_limit([it for _, it in changes])
+        return _within_limit([it for _, it in changes]) + (
+            moves if len(json.dumps(moves)) <= _MAX_MOVES else []
+        )
 
     def _enters(self, value: Any) -> bool:
         node = self._made.get(id(value))
@@ -133,8 +142,8 @@ def _is_refill(pair: _Pair) -> bool:
     )
 
 
-def _differing(first: _Pair) -> Iterator[_Pair]:
-    """Gives an object's changes once, at the nearest of its places."""
+def _differing(first: _Pair, moves: list[Json]) -> Iterator[_Pair]:
+    """Gives an object's changes once, at the nearest of its places. `moves` gets those of keys' order."""
     due, visited = deque([first]), set[int]()
     while due:
         before, after = (pair := due.popleft()).before, pair.after
@@ -147,6 +156,10 @@ def _differing(first: _Pair) -> Iterator[_Pair]:
             if before.digest != after.digest or after.digest is None or not has_same_objects:
                 yield pair
         else:
+            if isinstance(after.value, dict) and (last := _moved(before.members, after.members)):
+                with contextlib.suppress(_values.Unstorable):
+                    found = digest_of([*before.members])
+                    moves.append({"path": _encoded(pair.path), "before": found, "last": _encoded(last)})
             for key in before.members | after.members:
                 values = before.members.get(key, ABSENT), after.members.get(key, ABSENT)
                 if values[0] is not values[1]:
@@ -154,13 +167,19 @@ def _differing(first: _Pair) -> Iterator[_Pair]:
                     due.append(_Pair(old, new, [*pair.path, key], [*pair.owners, after.value]))
 
 
-def _change(pair: _Pair, context: Any) -> Json:
+def _moved(before: dict[Any, Any], after: dict[Any, Any]) -> list[Any]:
+    """The keys that have to move to the end once the others have been set and deleted."""
+    order = iter(before | after)
+    return [*itertools.dropwhile(lambda key: key in order, after)]
+
+
+def _change(pair: _Pair) -> Json:
     before, after = pair.before, pair.after
-    change: Json = {"path": [], "before": before.digest or digest_of(before.value)}
+    change: Json = {"path": [], "before": before.digest}
     if before.value is not after.value:
         change["rebinds"] = True
-        if (found := _outline(before)) != outline_of(before.value, context):
-            change |= {"before": digest_of(before.value), "found": found}
+        if before.digest is None or before.objects:
+            change |= {"before": digest_of(before.value), "found": _outline(before)}
     elif any(type(it) not in ATOMS for it in before.elements):
         change["kept"] = [len(before.elements), *_former_indexes(before, after)]
     try:
