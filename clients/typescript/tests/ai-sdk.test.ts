@@ -2,7 +2,7 @@
 
 import { deepEqual, equal, match, ok } from "node:assert/strict";
 import { once } from "node:events";
-import { after, test } from "node:test";
+import { type TestContext, after, test } from "node:test";
 import { setTimeout } from "node:timers/promises";
 import { setFlagsFromString } from "node:v8";
 import { runInNewContext } from "node:vm";
@@ -843,6 +843,7 @@ test("usage counts the models that a tool calls, once, and for their own turn", 
     ],
     failing: [100, () => generate().then(() => Promise.reject(new Error("no")))],
     "counted after": [100, (turn) => generate().then(() => turn.addUsage({ input_tokens: 100 }))],
+    "counted lower": [7, (turn) => generate().then(() => turn.addUsage({ input_tokens: 7 }))],
     "counted before": [105, (turn) => (turn.addUsage({ input_tokens: 105 }), generate())],
     run: [
       10,
@@ -868,6 +869,42 @@ test("usage counts the models that a tool calls, once, and for their own turn", 
       equal((await stage.reaches(name, "completed")).usage.input_tokens, 30 + tokens, name);
     }),
   );
+});
+
+/** Two turns' tools call their models through a queue, which begins the second job in the first one's context. */
+async function usageBesideAQueue(t: TestContext, addsItself: boolean): Promise<unknown[]> {
+  const stage = await Stage.open(t, cluster.servers, (it) =>
+    isAfterTools(it) ? ["Fine."] : [{ call: "ask" }],
+  );
+  const generate = () => generateText({ model: wholeModel(), prompt: "?" });
+  let [arrivals, hasEnded] = [0, false];
+  await stage.serve((turn) => {
+    async function execute(): Promise<string> {
+      if (++arrivals === 1)
+        await until(() => arrivals === 2)
+          .then(generate)
+          .then(generate)
+          .then(() => (hasEnded = true));
+      await until(() => hasEnded);
+      if (addsItself) turn.addUsage({ input_tokens: 100 });
+      return "ok";
+    }
+    return run(turn, { model: stage.model, tools: { ask: tool({ inputSchema: ANY, execute }) } });
+  });
+  return Promise.all(
+    ["a", "b"].map(async (name) => {
+      await stage.turns.send(name, "Go");
+      return (await stage.reaches(name, "completed")).usage.input_tokens;
+    }),
+  );
+}
+
+test("a tool that counts its model itself is not billed for a queue's other jobs", async (t) => {
+  deepEqual(await usageBesideAQueue(t, true), [120, 120]);
+});
+
+test("a queue's jobs are billed to their own turns", { todo: "it is a known issue" }, async (t) => {
+  deepEqual(await usageBesideAQueue(t, false), [120, 120]);
 });
 
 test("usage counts the models that hooks and policies call", async (t) => {

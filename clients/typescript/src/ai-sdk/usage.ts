@@ -14,21 +14,28 @@ import { delegate } from "./delegate.js";
 
 type Amounts = Readonly<Record<string, number>>;
 
-/** The usage of one call of a tool or a hook. What it adds itself is taken to include what the SDK tells of. */
+/** The usage of one call of a tool or a hook. Once it has added tokens itself, only its own count. */
 class Bill {
-  readonly #totals = { heard: new Map<string, number>(), own: new Map<string, number>() };
+  isRunning = true;
+  /** What has been charged for the SDK's responses. Nothing once that has been taken back. */
+  #heard: Map<string, number> | undefined = new Map();
 
   constructor(readonly usage: Usage) {}
 
-  add(source: "heard" | "own", amounts: Amounts): void {
-    const { heard, own } = this.#totals;
-    const larger = (name: string) => Math.max(heard.get(name) ?? 0, own.get(name) ?? 0);
-    const rises = Object.entries(amounts).map(([name, amount]) => {
-      const before = larger(name);
-      this.#totals[source].set(name, (this.#totals[source].get(name) ?? 0) + amount);
-      return [name, heard.has(name) ? larger(name) - before : amount];
-    });
-    this.usage.charge(Object.fromEntries(rises));
+  hear(amounts: Amounts): void {
+    if (!this.#heard) return;
+    for (const [name, it] of Object.entries(amounts))
+      this.#heard.set(name, (this.#heard.get(name) ?? 0) + it);
+    this.usage.charge(amounts);
+  }
+
+  add(amounts: Amounts): void {
+    const corrected = { ...amounts };
+    if ("input_tokens" in amounts || "output_tokens" in amounts) {
+      for (const [name, it] of this.#heard ?? []) corrected[name] = (corrected[name] ?? 0) - it;
+      this.#heard = undefined;
+    }
+    this.usage.charge(corrected);
   }
 }
 
@@ -58,7 +65,7 @@ export class Usage {
     turn.addUsage = (amounts) => {
       const bill = current.getStore();
       const isOwn = bill?.usage.turn === turn && Object.values(amounts).every(Number.isFinite);
-      return isOwn ? bill.add("own", amounts) : charge(amounts);
+      return isOwn ? bill.add(amounts) : charge(amounts);
     };
   }
 
@@ -68,7 +75,11 @@ export class Usage {
 
   /** Runs the application's code. */
   count<Result>(call: () => Result): Result {
-    return current.run(new Bill(this), call);
+    const bill = new Bill(this);
+    const end = () => void (bill.isRunning = false);
+    const result = current.run(bill, call);
+    void Promise.resolve(result).then(end, end);
+    return result;
   }
 
   /** The same function, whose every call is counted. Any other value is given as it is. */
@@ -84,9 +95,10 @@ export class Usage {
     return delegate(value, Object.fromEntries(own));
   }
 
-  /** Takes note of a call that the running code has begun. */
+  /** Takes note of a call that the running code has begun. A queue may begin another's in its context. */
   follow(id: string): void {
-    if (this.#calls?.push(id)) bills.set(id, current.getStore()!);
+    const bill = current.getStore()!;
+    if (bill.isRunning && this.#calls?.push(id)) bills.set(id, bill);
   }
 
   close(): void {
@@ -103,7 +115,7 @@ export function uncounted<Result>(call: () => Result): Result {
 function hear({ callId, usage }: { callId: string; usage: LanguageModelUsage }): void {
   const { cacheReadTokens: cacheRead, cacheWriteTokens: cacheWrite } = usage.inputTokenDetails;
   const output = { total: usage.outputTokens, reasoning: usage.outputTokenDetails.reasoningTokens };
-  bills.get(callId)?.add("heard", amountsOf({ total: usage.inputTokens, cacheRead, cacheWrite }, output));
+  bills.get(callId)?.hear(amountsOf({ total: usage.inputTokens, cacheRead, cacheWrite }, output));
 }
 
 export function amountsOf(
