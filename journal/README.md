@@ -468,6 +468,7 @@ When you add an entry, add one line for it to the list where it belongs.
 - [5135](5135-three-guesses-undone.md) Three guesses about contexts and graphs are undone, since they broke more than they fixed.
 - [5190](5190-forty-machines-before-and-after.md) Forty machines before and after spaced writes and quicker catching up, and what stands in the way.
 - [5199](5199-speed-and-what-was-undone.md) The speed work, the open bugs, the fixes that were undone, and what has had no independent test.
+- [5210](5210-calls-wait-outside-the-log.md) Calls wait outside the log for their lookups.
 - [5201](5201-judges-that-excused-too-much.md) The judges of clocks and of repairs are strict again, and two that demanded too much are mended.
 - [5202](5202-what-two-clocks-cannot-decide.md) Four faults of time that two clocks cannot decide.
 - [5203](5203-the-dependencies-and-their-advisories.md) The dependencies, checked against their advisories.
@@ -477,3 +478,6 @@ When you add an entry, add one line for it to the list where it belongs.
 - [5261](5261-a-backup-of-snapshots-tells-the-cluster.md) A backup of snapshots tells the running cluster, and no design covers one that can't.
 - [5378](5378-what-no-replay-can-know-of-a-context.md) What no replay can know of a context.
 - [5379](5379-three-refusals-that-stay.md) Three refusals that stay: two 429s and a fork.
+- [5267](5267-a-very-slow-log-waits-for-answers.md) A very slow log waits for the answers to what it has confirmed, which saves a failover one or two syncs.
+- [5268](5268-two-waits-that-stay.md) The wait beside a full disk is narrowed, and a fix for a missed split loses a message.
+- [5270](5270-four-costs-of-the-store.md) What smaller blocks would cost, and three other costs of the store that stay.
