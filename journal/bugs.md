@@ -1048,6 +1048,12 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [5368](5368-a-pydantic-history-lost-its-own-requests.md) A Pydantic AI agent's later runs lost what its history had in its requests.
 - [5369](5369-a-pydantic-tool-ran-before-its-call-was-shown.md) A Pydantic AI tool could run before the answer had its call.
 - [5370](5370-a-stop-hid-an-output-function.md) A stop hid a Pydantic AI output function's call.
+- [5371](5371-an-outage-passed-for-a-stalled-model.md) An outage passed for a stalled model.
+- [5372](5372-an-approval-released-a-blocked-result.md) An approval let a result that a guardrail blocked into later prompts.
+- [5373](5373-a-call-s-list-became-an-empty-object.md) Later prompts had an empty object for a call's list or string.
+- [5375](5375-a-held-response-passed-its-stream-filter.md) A response that was held for its judges passed its stream filter.
+- [5374](5374-a-hook-s-call-got-a-new-id.md) A call that a Pydantic AI hook had made got a new id after a kill.
+- [5376](5376-a-takeover-reset-a-run-s-limit.md) A takeover reset a LangChain agent's run_limit.
 - [5311](5311-a-step-ends-by-its-deadline.md) A step that a quota kept out outlasted its deadline.
 - [5313](5313-a-helper-s-sends-blocked-its-caller.md) In TypeScript, a helper's refused sends blocked its caller.
 - [5314](5314-an-overdraft-for-removals.md) A subject far over its token's quota could not delete beside a feed.
@@ -1059,5 +1065,7 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [5264](5264-small-faults-of-the-console.md) Small faults of the console.
 - [5265](5265-two-builds-restored-one-plan-differently.md) Two builds restored one plan differently.
 - [5266](5266-a-failed-erasure-took-a-living-channel.md) A failed erasure took a living channel out of every backup.
+- [5377](5377-an-object-that-had-moved-came-back-as-a-copy.md) An object that had moved in its list came back as a copy.
+- [5380](5380-a-moved-key-dropped-a-later-change.md) A key that had moved in its dict dropped a later change.
 - [5269](5269-a-founder-got-its-share-slowly.md) A founder got its share of 1,500 shards slowly.
 - [5206](5206-two-fresh-seeds-that-stay-open.md) A read begins early beside distant peers, and an emptied node waits beside a cut link. Both are open.

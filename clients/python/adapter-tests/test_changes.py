@@ -22,6 +22,7 @@ from pydantic import BaseModel, PrivateAttr, SecretStr
 
 from runnel.adapters import _values
 from runnel.adapters._changes import Changes
+from runnel.adapters._records import digest
 from runnel.turns import Turn
 
 
@@ -223,3 +224,27 @@ def test_many_changes_that_are_too_large_together_are_refused(member: str | None
     assert len(json.dumps(result)) < 256 << 10
     with pytest.raises(_values.Unstorable, match="too large to be stored"):
         changes_of({"documents": {}}).restore([result])
+
+
+@pytest.mark.parametrize("totals", [[3, 1, 2], [2], [2, 1]])
+def test_an_object_that_has_moved_in_its_list_stays_one(totals: list[int]) -> None:
+    first, second = ({"all": [{"total": it} for it in each]} for each in ([1, 2], totals))
+    changes_of(second).restore([stored(changes_of(first), lambda: first.update(chosen=first["all"][1]))])
+    assert second["chosen"] is second["all"][totals.index(2)]
+
+
+def test_a_change_that_an_earlier_build_has_stored_comes_back() -> None:
+    before = digest(json.dumps(["dict", ["city", "Oslo"]]))
+    change = {"path": ["address"], "before": before, "rebinds": True, "value": ["dict", ["city", "Rome"]]}
+    changes_of(context := {"address": {"city": "Oslo"}}).restore([{"changes": [change], "order": 1}])
+    assert context == {"address": {"city": "Rome"}}
+
+
+def test_a_replaced_object_may_have_its_equal_dates_as_one_or_two() -> None:
+    def move() -> None:
+        first["stay"]["moved"], first["stay"] = True, None
+
+    day = datetime.date(2030, 1, 1)
+    first, second = (dict[str, Any](stay={"from": day, "to": it}) for it in (day, day.replace()))
+    changes_of(second).restore([stored(changes_of(first), move)])
+    assert second == {"stay": None}

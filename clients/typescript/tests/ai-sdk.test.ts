@@ -2,7 +2,8 @@
 
 import { deepEqual, equal, match, ok } from "node:assert/strict";
 import { once } from "node:events";
-import { after, test } from "node:test";
+import { type TestContext, after, test } from "node:test";
+import { setTimeout } from "node:timers/promises";
 import { setFlagsFromString } from "node:v8";
 import { runInNewContext } from "node:vm";
 
@@ -627,6 +628,29 @@ test("the SDK's timeouts end a hung tool, also after a collection of garbage", a
   deepEqual(results.slice(0, 1 + runs.length), ["TimeoutError", ...runs.map(() => CUT_SHORT)]);
 });
 
+test("`chunkMs` ends a model's pause, and not a wait for the broker", async (t) => {
+  const stage = await Stage.open(t, cluster.servers, () => ["Cut", NEVER]);
+  const finish = {
+    type: "finish",
+    finishReason: { unified: "stop" },
+    usage: { inputTokens: {}, outputTokens: {} },
+  };
+  const stream = convertArrayToReadableStream([...say("Whole."), finish] as Chunk[]);
+  await stage.serve((turn) => {
+    if (turn.content === "Pause") return run(turn, { model: stage.model, timeout: { chunkMs: 50 } });
+    // Any timer of the chunks' that still runs passes before this one.
+    const step: Turn["step"] = (name, make) =>
+      turn.step(name, make).then(async (result) => (await setTimeout(100), result));
+    const model = new MockLanguageModelV4({ doStream: { stream } });
+    return run({ ...turn, step }, { model, timeout: { chunkMs: 50 } });
+  });
+  await stage.turns.send("c", "Go");
+  equal((await stage.reaches("c", "completed")).text, "Whole.");
+  await stage.turns.send("c", "Pause");
+  await stage.reaches("c", "failed");
+  match(String(stage.errors), /Chunk timeout of 50ms/);
+});
+
 test("a 429 that waiting cannot cure fails its turn, and so does the 21st in a row", async (t) => {
   const errors = {
     Large: { message: "Request too large for it" },
@@ -819,6 +843,7 @@ test("usage counts the models that a tool calls, once, and for their own turn", 
     ],
     failing: [100, () => generate().then(() => Promise.reject(new Error("no")))],
     "counted after": [100, (turn) => generate().then(() => turn.addUsage({ input_tokens: 100 }))],
+    "counted lower": [7, (turn) => generate().then(() => turn.addUsage({ input_tokens: 7 }))],
     "counted before": [105, (turn) => (turn.addUsage({ input_tokens: 105 }), generate())],
     run: [
       10,
@@ -846,6 +871,42 @@ test("usage counts the models that a tool calls, once, and for their own turn", 
   );
 });
 
+/** Two turns' tools call their models through a queue, which begins the second job in the first one's context. */
+async function usageBesideAQueue(t: TestContext, addsItself: boolean): Promise<unknown[]> {
+  const stage = await Stage.open(t, cluster.servers, (it) =>
+    isAfterTools(it) ? ["Fine."] : [{ call: "ask" }],
+  );
+  const generate = () => generateText({ model: wholeModel(), prompt: "?" });
+  let [arrivals, hasEnded] = [0, false];
+  await stage.serve((turn) => {
+    async function execute(): Promise<string> {
+      if (++arrivals === 1)
+        await until(() => arrivals === 2)
+          .then(generate)
+          .then(generate)
+          .then(() => (hasEnded = true));
+      await until(() => hasEnded);
+      if (addsItself) turn.addUsage({ input_tokens: 100 });
+      return "ok";
+    }
+    return run(turn, { model: stage.model, tools: { ask: tool({ inputSchema: ANY, execute }) } });
+  });
+  return Promise.all(
+    ["a", "b"].map(async (name) => {
+      await stage.turns.send(name, "Go");
+      return (await stage.reaches(name, "completed")).usage.input_tokens;
+    }),
+  );
+}
+
+test("a tool that counts its model itself is not billed for a queue's other jobs", async (t) => {
+  deepEqual(await usageBesideAQueue(t, true), [120, 120]);
+});
+
+test("a queue's jobs are billed to their own turns", { todo: "it is a known issue" }, async (t) => {
+  deepEqual(await usageBesideAQueue(t, false), [120, 120]);
+});
+
 test("usage counts the models that hooks and policies call", async (t) => {
   const stage = await Stage.open(t, cluster.servers, (it) =>
     isAfterTools(it) ? ["Fine."] : [{ call: "look" }, { call: "pay" }],
@@ -866,6 +927,23 @@ test("usage counts the models that hooks and policies call", async (t) => {
   await stage.turns.send("c", "Go");
   const { usage } = await stage.reaches("c", "completed");
   deepEqual([calls, usage.input_tokens, usage.cache_read_tokens], [5, 520, 200]);
+});
+
+test("later prompts have a call's input that is a list or a string, unless it was invalid", async (t) => {
+  const calls = [
+    { call: "many", input: [1] },
+    { call: "one", input: "a" },
+    { call: "many", input: "b" },
+  ];
+  const stage = await Stage.open(t, cluster.servers, (it) => (it.length > 1 ? ["Fine."] : calls));
+  const [many, one] = [z.array(z.number()), z.string()].map((inputSchema) => noting([], "", { inputSchema }));
+  await stage.serve((turn) => run(turn, { model: stage.model, tools: { many: many!, one: one! } }));
+  for (const question of ["Go", "Next"]) {
+    await stage.turns.send("c", question);
+    await stage.reaches("c", "completed");
+  }
+  const [own, later] = stage.prompts.slice(1).map((it) => it[1]!.tool_calls!.map((each) => each.function));
+  deepEqual([later, later!.map((it) => it.arguments)], [own, ["[1]", '"a"', "{}"]]);
 });
 
 class Card {

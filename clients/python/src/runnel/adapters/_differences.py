@@ -1,15 +1,21 @@
 """Says as JSON how an application's context differs from what it was.
 
 A change has a `path`, and a `value` unless that was deleted, or else says why it is `lost`. `before` is a
-digest of what was there when the step began. If the step has also edited that object, `dropped` is its digest
-at the end. A change `rebinds` unless the same collection has been changed. Each of its `links` has a path
+digest of what was there. For an object that has been replaced, that includes the step's edits, and `found`
+is its outline from the step's start.
+
+A change `rebinds` unless the same collection has been changed. Each of its `links` has a path
 inside the value, and another path that leads to the same object. A list's `kept` has its former length, and
 then each object's former index, or null if it is new or another object has been put inside it.
+
+A change with `last` changes no value. Those keys have moved to the end of the dict at its path, and its
+`before` is a digest of that dict's keys.
 """
 
 from __future__ import annotations
 
 import contextlib
+import itertools
 import json
 from collections import deque
 from collections.abc import Iterator
@@ -26,6 +32,8 @@ Json = dict[str, Any]
 _MAX_BYTES = 224 << 10
 # So many of the members that do not fit are named. One that a replay lacks is enough to fail it.
 _MAX_LOST = 32
+# The bytes for the order of keys. Beyond that it is left out, since the dicts are equal without it.
+_MAX_MOVES = 16 << 10
 
 
 @dataclass(slots=True)
@@ -81,10 +89,13 @@ class Snapshot:
     def changes(self) -> list[Json]:
         """Those since this snapshot was made."""
         last = Snapshot(self._context)
-        pairs = _differing(_Pair(self._root, last._root, []))
-        changes = _without_resources([(it, _change(it, self._context)) for it in pairs])
+        moves: list[Json] = []
+        pairs = _differing(_Pair(self._root, last._root, []), moves)
+        changes = _without_resources([(it, _change(it)) for it in pairs])
         last._link([(pair, it) for pair, it in changes if "value" in it])
-        return _within_limit([it for _, it in changes])
+        return _within_limit([it for _, it in changes]) + (
+            moves if len(json.dumps(moves)) <= _MAX_MOVES else []
+        )
 
     def _enters(self, value: Any) -> bool:
         node = self._made.get(id(value))
@@ -131,8 +142,8 @@ def _is_refill(pair: _Pair) -> bool:
     )
 
 
-def _differing(first: _Pair) -> Iterator[_Pair]:
-    """Gives an object's changes once, at the nearest of its places."""
+def _differing(first: _Pair, moves: list[Json]) -> Iterator[_Pair]:
+    """Gives an object's changes once, at the nearest of its places. `moves` gets those of keys' order."""
     due, visited = deque([first]), set[int]()
     while due:
         before, after = (pair := due.popleft()).before, pair.after
@@ -145,6 +156,10 @@ def _differing(first: _Pair) -> Iterator[_Pair]:
             if before.digest != after.digest or after.digest is None or not has_same_objects:
                 yield pair
         else:
+            if isinstance(after.value, dict) and (last := _moved(before.members, after.members)):
+                with contextlib.suppress(_values.Unstorable):
+                    found = digest_of([*before.members])
+                    moves.append({"path": _encoded(pair.path), "before": found, "last": _encoded(last)})
             for key in before.members | after.members:
                 values = before.members.get(key, ABSENT), after.members.get(key, ABSENT)
                 if values[0] is not values[1]:
@@ -152,13 +167,19 @@ def _differing(first: _Pair) -> Iterator[_Pair]:
                     due.append(_Pair(old, new, [*pair.path, key], [*pair.owners, after.value]))
 
 
-def _change(pair: _Pair, context: Any) -> Json:
+def _moved(before: dict[Any, Any], after: dict[Any, Any]) -> list[Any]:
+    """The keys that have to move to the end once the others have been set and deleted."""
+    order = iter(before | after)
+    return [*itertools.dropwhile(lambda key: key in order, after)]
+
+
+def _change(pair: _Pair) -> Json:
     before, after = pair.before, pair.after
-    change: Json = {"path": [], "before": _digest(before)}
+    change: Json = {"path": [], "before": before.digest}
     if before.value is not after.value:
         change["rebinds"] = True
-        if (dropped := digest_of(before.value, context)) != change["before"]:
-            change["dropped"] = dropped
+        if before.digest is None or before.objects:
+            change |= {"before": digest_of(before.value), "found": _outline(before)}
     elif any(type(it) not in ATOMS for it in before.elements):
         change["kept"] = [len(before.elements), *_former_indexes(before, after)]
     try:
@@ -213,7 +234,7 @@ def _within_limit(changes: list[Json]) -> list[Json]:
 
 def _as_too_large(change: Json) -> Json:
     """It stands for its group. A replay that finds its place as the step did lacks them all."""
-    own = {name: it for name, it in change.items() if name in ("path", "before", "dropped", "rebinds")}
+    own = {name: it for name, it in change.items() if name in ("path", "before", "found", "rebinds")}
     return own | {"lost": "the step's changes are too large to be stored"}
 
 
@@ -221,31 +242,34 @@ def _encoded(path: Path) -> list[Any]:
     return [*map(_values.encode, path)]
 
 
-def digest_of(value: Any, context: Any) -> str:
+def digest_of(value: Any) -> str:
+    return "absent" if value is ABSENT else digest(json.dumps(_values.fingerprint(value)))
+
+
+def outline_of(value: Any, context: Any) -> str:
     """That of one of the context's values, as it is now."""
     is_atom = value is ABSENT or type(value) in ATOMS
-    return _digest(_as_node(value) if is_atom else Snapshot(context, value)._root)
+    return _outline(_as_node(value) if is_atom else Snapshot(context, value)._root)
 
 
 def _as_node(member: Any) -> _Node:
-    if type(member) is _Node:
-        return member
-    tree = _values.fingerprint(member)
-    return _Node(member, None, "absent" if member is ABSENT else digest(json.dumps(tree)))
+    return member if type(member) is _Node else _Node(member, None, digest_of(member))
 
 
-def _digest(root: _Node) -> str:
-    """That of a value as its snapshot has it, whatever has been changed in it since."""
+def _outline(root: _Node) -> str:
+    """A digest of a value as its snapshot has it, whatever has been changed in it since."""
     if root.digest is not None:
         return root.digest
     nodes, numbers, rows = [root], {id(root): 0}, list[Any]()
     for node in nodes:
         row: list[Any] = [type(node.value).__qualname__]
         for key, member in (node.members or {}).items():
-            if type(member) is _Node and id(member) not in numbers:
+            member = _as_node(member)
+            # An immutable value that is there twice comes back as two, so it counts by its content alone.
+            is_mutable = _objects.is_mutable(member.value)
+            if is_mutable and id(member) not in numbers:
                 numbers[id(member)] = len(nodes)
                 nodes.append(member)
-            content = [numbers[id(member)]] if type(member) is _Node else _values.fingerprint(member)
-            row.append([_values.fingerprint(key), content])
+            row.append([_values.fingerprint(key), numbers[id(member)] if is_mutable else member.digest])
         rows.append(node.digest or row)
     return digest(json.dumps(rows))

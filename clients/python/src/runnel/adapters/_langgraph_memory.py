@@ -68,7 +68,10 @@ class Memory:
             asked, *answer = list[BaseMessage]([_asked(turn["content"], turn["id"])])
         else:
             asked, *answer = _messages_in(turn)
-            changes += [it for change in changes if change[0] == "start" for it in change[1]]
+            start = [it for change in changes if change[0] == "start" for it in change[1]]
+            changes += (
+                _masks_in(start, _asked(turn["content"], turn["id"])) if turn["status"] == "failed" else start
+            )
         earlier = {it.id for it in self.messages[""]}
         self.messages[""].append(asked)
         # How many messages have been put at the start of each namespace.
@@ -77,7 +80,11 @@ class Memory:
             self._apply(change, first)
         if turn["status"] == "failed" and changes[-1:] != [["end"]]:
             self.messages[""] = [it if it.id in earlier else _without_media(it) for it in self.messages[""]]
-        self.messages[""] += answer
+        # A summary may be both in front and in the answer.
+        added = {it.text for it in self.messages[""] if it.id not in earlier and _is_said(it)}
+        self.messages[""] += (
+            it for it in answer if not _is_said(it) or _calls_in(it) or it.text not in added
+        )
 
     def _apply(self, change: list[Any], first: Counter[str]) -> None:
         match change:
@@ -125,15 +132,15 @@ class Memory:
         """The results of the parts that make `state` of this memory."""
         return pieces_of(Packer().pack([*self._changes_to(state, turn_id), ["end"]]))
 
-    def changes_to_start(self, messages: Any, turn_id: str) -> list[Any]:
-        """Those that make the graph's `messages` of this memory's, up to the turn's answer."""
+    def changes_to_start(self, messages: Any, turn_id: str) -> list[Any] | None:
+        """Those that make the graph's `messages` of this memory's, up to the turn's answer.
+
+        None if nothing tells the answer from what has taken the place of the whole history.
+        """
         earlier = self.messages[""]
-        ids = {it.id for it in earlier}
-        start = itertools.takewhile(
-            lambda it: it.id in ids or not isinstance(it, AIMessage | ToolMessage),
-            convert_to_messages(messages),
-        )
-        return [*_differences("", earlier, _mended([*start], f"{turn_id}/start"))]
+        if not (start := _start_of(convert_to_messages(messages), earlier)) and len(earlier) > 1:
+            return None
+        return [*_differences("", earlier, _mended(start, f"{turn_id}/start"))]
 
     def _changes_to(self, state: dict[str, dict[str, Any]], turn_id: str) -> Iterator[list[Any]]:
         for namespace, values in state.items():
@@ -150,6 +157,37 @@ class Memory:
 def start_of(changes: list[Any]) -> list[Piece]:
     """The results of the parts that have what `changes_to_start` has given. The latest count."""
     return pieces_of(Packer().pack([["start", changes]]))
+
+
+def _start_of(messages: list[BaseMessage], earlier: list[BaseMessage]) -> list[BaseMessage]:
+    """The answer follows all earlier messages, and the user's. A summary or an example may precede those."""
+    ids = {it.id for it in earlier}
+    has_asked = any(it.id == earlier[-1].id for it in messages)
+    known = (at for at, it in enumerate(messages) if it.id in ids or not (has_asked or _is_said(it)))
+    end = max(known, default=-1) + 1
+    start = [*messages[:end], *itertools.takewhile(lambda it: not _is_said(it), messages[end:])]
+    # The answer's parts have the turn's own calls.
+    calls = {call for it in earlier for call in _calls_in(it)}
+    return [it for it in start if calls.issuperset(_calls_in(it))]
+
+
+def _masks_in(changes: list[Any], asked: BaseMessage) -> list[Any]:
+    """What a failed turn has added may be why it failed. Its changes count only if they mask its message."""
+    is_removed = any(it[0] == "remove" and asked.id in it[2] for it in changes)
+    kept = [it for it in changes if is_removed or it[0] == "replace"]
+    written = [_CODEC.decode(it[2]) for it in kept if it[0] != "remove"]
+    own = [it.text for it in written if is_removed or it.id == asked.id]
+    return kept if (own or is_removed) and not any(asked.text in it for it in own) else []
+
+
+def _is_said(message: BaseMessage) -> bool:
+    return isinstance(message, AIMessage | ToolMessage)
+
+
+def _calls_in(message: BaseMessage) -> list[str | None]:
+    if isinstance(message, ToolMessage):
+        return [message.tool_call_id]
+    return [it["id"] for it in getattr(message, "tool_calls", ())]
 
 
 def _records_in(turn: TurnState, name: str) -> list[str]:

@@ -31,7 +31,7 @@ from pydantic_ai import (
     ToolFailed,
 )
 from pydantic_ai.capabilities import AbstractCapability, CapabilityOrdering, Hooks
-from pydantic_ai.exceptions import ToolFailedError, ToolRetryError
+from pydantic_ai.exceptions import SkipModelRequest, ToolFailedError, ToolRetryError
 from pydantic_ai.messages import (
     ModelMessage,
     ModelMessagesTypeAdapter,
@@ -46,6 +46,7 @@ from ..turns import Part, Turn
 from . import _parts, _values
 from ._changes import Changes, without_lost
 from ._json import as_json
+from ._pydantic_hook_calls import HookCalls
 from ._records import digest
 from ._step_log import StepLog, pieces_of
 
@@ -96,6 +97,17 @@ class _Caller:
     runs: Counter[str] = dataclasses.field(default_factory=Counter)
     # What those runs have added to its own run's usage, which that run's limits count.
     delegated: RunUsage = dataclasses.field(default_factory=RunUsage)
+    # An output function's run. Before such a function was a step, the runs inside it were named for that.
+    former: _Caller | None = None
+
+    def name_for(self, subject: str) -> str:
+        """That of the next run inside it."""
+        if self.former:
+            name = f"{self.former.name}/{subject}/{self.former.runs[subject] + 1}"
+            if f"model-{_prefix_of(name)}1" in self.steps._stored_steps:
+                return self.former.name_for(subject)
+        self.runs[subject] += 1
+        return f"{self.name}/{subject}/{self.runs[subject]}"
 
 
 _caller: contextvars.ContextVar[_Caller | None] = contextvars.ContextVar("caller", default=None)
@@ -125,6 +137,7 @@ class Steps(AbstractCapability[Any]):
         self._stored_responses = self._log.texts()
         self._stored_steps = set(turn.steps)
         self._has_asked = False
+        self._hook_calls = HookCalls(turn, _prefix_of(name))
         self._calls: Counter[str] = Counter()
         self._changes = Changes(turn, None)
         # Whether a validator or a hook may reject or rewrite a response.
@@ -156,6 +169,18 @@ class Steps(AbstractCapability[Any]):
             self._changes.restore(it for name, it in self._turn.steps.items() if name.startswith(prefixes))
         with self._calling(self._name):
             return await handler()
+
+    async def wrap_model_request(self, ctx: RunContext[Any], *, request_context: Any, handler: Any) -> Any:
+        # A run that resumes has asked nobody for the response that it begins with. A hook may answer here.
+        self._has_asked = True
+        if self._is_left:
+            return await handler(request_context)
+        try:
+            response = await handler(request_context)
+        except SkipModelRequest as skip:
+            skip.response = await self._hook_calls.with_stored_ids(skip.response)
+            raise
+        return await self._hook_calls.with_stored_ids(response)
 
     async def before_node_run(self, ctx: RunContext[Any], *, node: Any) -> Any:
         # A run that resumes begins with the last one's response.
@@ -192,9 +217,11 @@ class Steps(AbstractCapability[Any]):
     async def _announce(self, call: ToolCallPart, messages: list[ModelMessage]) -> None:
         """Readers get no output before it is accepted, but a later model must hear of a cut call."""
         if self._tell:
-            parts = [_parts.tool_call(call.tool_call_id, call.tool_name, call.args_as_json_str())]
+            # A judge may yet refuse or redact what the model has written.
+            arguments = "{}" if self.has_judges else call.args_as_json_str()
+            parts = [_parts.tool_call(call.tool_call_id, call.tool_name, arguments)]
             last = next(it for it in reversed(messages) if isinstance(it, ModelResponse))
-            if thoughts := [it for it in last.parts if isinstance(it, ThinkingPart)]:
+            if thoughts := [it for it in last.parts if isinstance(it, ThinkingPart) and not self.has_judges]:
                 own = parts_of(dataclasses.replace(last, parts=[*thoughts, call]))
                 parts += own if len(own) == 1 else []
             self.announced.append(call.tool_call_id)
@@ -219,7 +246,7 @@ class Steps(AbstractCapability[Any]):
             if self._tell:
                 await self._tell([])
             changes = self._changes.watch()
-            with self._calling(name) as caller:
+            with self._calling(name, is_output) as caller:
                 try:
                     live.append(await function())
                     outcome = _outcome_of(live[0])
@@ -258,7 +285,7 @@ class Steps(AbstractCapability[Any]):
                 ctx.usage.tool_calls += not (refusals or is_output)
                 self.count(delegated)
         if not live:
-            with self._calling(name):
+            with self._calling(name, is_output):
                 live.append(await function())
         if isinstance(live[0], (*_REFUSAL_ERRORS, ApprovalRequired, CallDeferred)):
             raise live[0]
@@ -286,8 +313,8 @@ class Steps(AbstractCapability[Any]):
         return self._outer is not None and (is_in_thread or not self._outer.is_running)
 
     @contextlib.contextmanager
-    def _calling(self, name: str) -> Iterator[_Caller]:
-        outside = _caller.set(caller := _Caller(self, name))
+    def _calling(self, name: str, is_output: bool = False) -> Iterator[_Caller]:
+        outside = _caller.set(caller := _Caller(self, name, former=_caller.get() if is_output else None))
         try:
             yield caller
         finally:
@@ -295,9 +322,13 @@ class Steps(AbstractCapability[Any]):
             _caller.reset(outside)
 
     def stored_response(self, parameters: Any) -> ModelResponse | None:
-        self._has_asked = True
         self.output_tools.update(it.name for it in parameters.output_tools)
         return unpacked(self._stored_responses.pop(0)) if self._stored_responses else None
+
+    def note(self, response: ModelResponse) -> None:
+        """Takes one of the model's, stored or new."""
+        self._hook_calls.models_own.update(it.tool_call_id for it in response.tool_calls)
+        self.count(RunUsage(requests=1) + response.usage)
 
     def bill(self, response: ModelResponse) -> None:
         if (usage := response.usage).input_tokens or usage.output_tokens:
@@ -324,7 +355,7 @@ class _SteppedModel(WrapperModel):
             response = await self.wrapped.request(messages, model_settings, model_request_parameters)
             self._steps.bill(response)
             await self._steps.store(response)
-        self._steps.count(RunUsage(requests=1) + response.usage)
+        self._steps.note(response)
         return response
 
     @contextlib.asynccontextmanager
@@ -334,7 +365,7 @@ class _SteppedModel(WrapperModel):
         parameters = model_request_parameters
         if (stored := self._steps.stored_response(parameters)) is not None:
             yield CompletedStreamedResponse(stored, model_request_parameters=parameters, replay_events=True)
-            self._steps.count(RunUsage(requests=1) + stored.usage)
+            self._steps.note(stored)
             return
         async with self.wrapped.request_stream(messages, model_settings, parameters, run_context) as stream:
             try:
@@ -342,7 +373,7 @@ class _SteppedModel(WrapperModel):
             finally:
                 self._steps.bill(response := stream.get())
         await self._steps.store(response)
-        self._steps.count(RunUsage(requests=1) + response.usage)
+        self._steps.note(response)
 
 
 def _prefix_of(name: str) -> str:
@@ -391,8 +422,7 @@ def _wrap_iter(original: Any) -> Any:
     def iter(self: Agent[Any, Any], user_prompt: Any = None, **options: Any) -> Any:
         caller, given = _caller.get(), options.get("capabilities") or []
         if caller and caller.is_running and not any(isinstance(it, Steps) for it in given):
-            caller.runs[subject := _subject_of(self, user_prompt, options, caller.steps.deps)] += 1
-            name = f"{caller.name}/{subject}/{caller.runs[subject]}"
+            name = caller.name_for(_subject_of(self, user_prompt, options, caller.steps.deps))
             options["capabilities"] = [*given, Steps(caller.steps._turn, name, outer=caller)]
         return original(self, user_prompt, **options)
 
