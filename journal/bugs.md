@@ -1029,3 +1029,4 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [5315](5315-two-bugs-beside-earlier-programs.md) An earlier erasure deleted tombstones, and an earlier server drops a dead remover's work.
 - [5316](5316-a-damaged-message-s-turn-had-no-event.md) A damaged message's turn had no event.
 - [5317](5317-older-faults-of-turns-and-clients.md) A stranded outbox, a stale memory, a pipeline's second pipe, and other older faults.
+- [5318](5318-a-stream-is-not-always-one-task.md) A look at a refusal left a hole in a stream that was not one task.

@@ -422,11 +422,12 @@ export class Engine extends Driver implements Events {
     tailing.wake();
   }
 
-  #nameSender(send: number, target: Target): Send {
-    const stretch = currentStretch();
-    if (stretch !== this.#stretch) this.commands.nameTask(send, /* isStretch */ true);
-    this.#stretch = stretch;
-    return new Send(send, target);
+  #nameSender(call: number, target: Target): Send {
+    const send = new Send(call, target, currentStretch());
+    // Two tasks that one event wakes run in one stretch, but neither's sends follow the other's.
+    if (send.stretch !== this.#stretch || !send.isNext) this.commands.nameTask(call, /* isStretch */ true);
+    this.#stretch = send.stretch;
+    return send;
   }
 
   #cancel(call: number): void {

@@ -27,13 +27,17 @@ let sendsMade = 0;
 export class Send {
   readonly order = ++sendsMade;
   readonly branch: Branch;
+  /** Whether no other send has been made since the one that it follows. */
+  readonly isNext: boolean;
 
   /** Becomes the latest send of the running task. */
   constructor(
     readonly call: number,
     readonly target: Target,
+    readonly stretch: number,
   ) {
     const latest = latestSend.getStore();
+    this.isNext = latest?.order === this.order - 1;
     const isTip = latest && latest.branch.tip === latest.order;
     this.branch = isTip ? latest.branch : { tip: 0, unfinished: 0, root: skipFinished(latest) };
     this.branch.tip = this.order;
@@ -63,6 +67,8 @@ interface HandedOver {
   first: Send;
   cause: Refused;
   followers: Set<Send>;
+  /** The earliest of all these sends on each of their branches. */
+  heads: Map<Branch, Send>;
 }
 
 /** One client's failed sends that nobody has seen. */
@@ -93,18 +99,21 @@ export class FailedSends {
 
   /**
    * If the running task has not made `first`, its maker has handed the promise over, as a helper does. The maker's later
-   * sends, which this gives, then block only those that follow `first`, since the maker may still be streaming.
+   * sends and those of its stretch, which this gives, then block only those that follow one of them, since the maker may
+   * still be streaming.
    */
   handOver(first: Send, cause: Refused): Send[] {
     const [latest, key] = [latestSend.getStore(), keyOf(first.target)];
     if (latest && first.leadsTo(latest)) return [];
     const followers = [...this.#byChannel.get(key)!].filter(
-      (it) => it.order > first.order && first.leadsTo(it),
+      (it) => it !== first && (it.stretch === first.stretch || (it.order > first.order && first.leadsTo(it))),
     );
     if (!followers.length) return [];
     first.branch.unfinished++;
     const handed = this.#handedOver.get(key) ?? new Set();
-    this.#handedOver.set(key, handed.add({ first, cause, followers: new Set(followers) }));
+    const latestFirst = [first, ...followers].sort((one, other) => other.order - one.order);
+    const heads = new Map(latestFirst.map((send) => [send.branch, send]));
+    this.#handedOver.set(key, handed.add({ first, cause, followers: new Set(followers), heads }));
     return followers;
   }
 
@@ -112,8 +121,9 @@ export class FailedSends {
   handedOverIn(target: Target): Refused | undefined {
     const latest = this.#handedOver.size ? latestSend.getStore() : undefined;
     if (!latest) return undefined;
-    for (const { first, cause } of this.#handedOver.get(keyOf(target)) ?? [])
-      if (first.leadsTo(latest)) return cause;
+    for (const { heads, cause } of this.#handedOver.get(keyOf(target)) ?? [])
+      for (let at: Send | undefined = latest; at; at = at.branch.root)
+        if ((heads.get(at.branch)?.order ?? Infinity) <= at.order) return cause;
     return undefined;
   }
 

@@ -119,6 +119,45 @@ test("a look at a helper's first refusal frees the channel for all but that help
   await Promise.allSettled(sends);
 });
 
+test("two tasks that wake together are two senders, unless a third collects their sends", async () => {
+  using s = await stage();
+  for (const channel of ["own", "collected"]) {
+    const [woken, sends] = [setImmediate(), [] as Promise<unknown>[]];
+    async function task(body: string | Uint8Array): Promise<void> {
+      await woken;
+      sends.push(s.client.send(channel, body));
+      await setImmediate();
+      if (channel === "own" && body === TOO_LARGE) await rejects(sends[0]!);
+    }
+    await Promise.all([task(TOO_LARGE), task("token")]);
+    if (channel === "collected") await rejects(sends[0]!);
+    const next = s.client.send(channel, "next");
+    equal(s.client.stats().queuedCalls, Number(channel === "collected"));
+    if (channel === "collected") {
+      await s.one.open();
+      s.one.send(sent(await s.one.call("send"), 1));
+    }
+    await Promise.allSettled([...sends, next]);
+  }
+});
+
+test("a look at a generator's first refusal frees the channel", { todo: "it is a known issue" }, async () => {
+  using s = await stage();
+  async function* stream() {
+    for (const body of [TOO_LARGE, "b"]) {
+      await sleep(1);
+      yield { send: s.client.send("chat", body) };
+    }
+  }
+  const sends = [];
+  for await (const { send } of stream()) sends.push(send);
+  await rejects(sends[0]!);
+  sends.push(s.client.send("chat", "again", { timeout: 1 }));
+  const { queuedCalls } = s.client.stats();
+  await Promise.allSettled(sends);
+  equal(queuedCalls, 1);
+});
+
 test("a look tells neither the task that has started the looker nor one that it has started", async () => {
   using s = await stage();
   const first = s.client.send("parent", TOO_LARGE);

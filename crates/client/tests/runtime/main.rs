@@ -29,6 +29,22 @@ async fn calls_are_ordered_when_made_and_dropping_one_does_not_cancel_it() {
     assert_eq!((third.await, first.await), (Ok(at(3)), Ok(at(1))));
 }
 
+#[tokio::test]
+#[should_panic(expected = "a token was let in behind a refused one")]
+async fn one_joined_future_s_look_leaves_no_hole_in_another_s_sends() {
+    let node = Node::start().await;
+    let client = node.client();
+    let note = async {
+        let refused = client.send("chat", vec![0; limits::MAX_MESSAGE_BYTES + 1]);
+        tokio::task::yield_now().await;
+        refused.await.unwrap_err();
+    };
+    let (_, kept) = tokio::join!(biased; note, async { [client.send("chat", "first token")] });
+    let next = client.send("chat", "next token");
+    assert_eq!(client.stats().queued_calls, 0, "a token was let in behind a refused one");
+    drop((kept, next));
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn more_than_a_socket_can_hold_arrives_whole_and_in_order() {
     let mut node = Node::start().await;
