@@ -1023,6 +1023,20 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [5155](5155-a-watch-must-not-hold-up-writes.md) A watch held up its client's writes, so its fix was undone.
 - [5130](5130-a-context-came-back-too-eagerly.md) A context came back too eagerly.
 - [5136](5136-an-edited-object-is-not-replaced.md) An object that a tool has edited and replaced is not replaced in a replay.
+- [5200](5200-a-read-began-early-while-half-were-unheard.md) A read since a time began early while half of the members were unheard.
+- [5204](5204-a-log-only-replica-was-never-probed.md) A log-only replica was never sent another entry after it and its leader had restarted.
+- [5205](5205-steal-stopped-a-rolling-upgrade.md) Steal on one node kept `cluster wait` from ending.
+- [5360](5360-a-place-is-judged-as-its-step-found-it.md) An edited object was not replaced, since its place was judged too late.
+- [5361](5361-large-changes-were-dropped-in-silence.md) Many changes that were too large together were dropped in silence.
+- [5362](5362-a-subgraph-s-draft-reached-readers.md) A subgraph's draft reached readers before the graph had kept it.
+- [5363](5363-a-failed-node-was-held-in-the-wrong-place.md) A failed node was held in the wrong place.
+- [5364](5364-usage-lacked-the-models-of-ai-sdk-tools.md) Usage lacked the models that an AI SDK tool called.
+- [5365](5365-a-stop-undid-a-graph-s-masking.md) A stop undid a graph's masking of the user's message.
+- [5366](5366-a-direct-result-was-no-answer.md) A LangChain tool's direct result was no answer.
+- [5367](5367-a-replay-forgot-a-delegate-s-usage.md) A replay forgot what a tool's agents had added to the run's usage.
+- [5368](5368-a-pydantic-history-lost-its-own-requests.md) A Pydantic AI agent's later runs lost what its history had in its requests.
+- [5369](5369-a-pydantic-tool-ran-before-its-call-was-shown.md) A Pydantic AI tool could run before the answer had its call.
+- [5370](5370-a-stop-hid-an-output-function.md) A stop hid a Pydantic AI output function's call.
 - [5311](5311-a-step-ends-by-its-deadline.md) A step that a quota kept out outlasted its deadline.
 - [5313](5313-a-helper-s-sends-blocked-its-caller.md) In TypeScript, a helper's refused sends blocked its caller.
 - [5314](5314-an-overdraft-for-removals.md) A subject far over its token's quota could not delete beside a feed.
@@ -1030,3 +1044,8 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [5316](5316-a-damaged-message-s-turn-had-no-event.md) A damaged message's turn had no event.
 - [5317](5317-older-faults-of-turns-and-clients.md) A stranded outbox, a stale memory, a pipeline's second pipe, and other older faults.
 - [5318](5318-a-stream-is-not-always-one-task.md) A look at a refusal left a hole in a stream that was not one task.
+- [5262](5262-a-folder-s-mark-held-up-erasure.md) A folder's mark held up erasure during an upgrade.
+- [5263](5263-replaced-machines-serve-until-they-are-called.md) Replaced machines serve until they are called.
+- [5264](5264-small-faults-of-the-console.md) Small faults of the console.
+- [5265](5265-two-builds-restored-one-plan-differently.md) Two builds restored one plan differently.
+- [5266](5266-a-failed-erasure-took-a-living-channel.md) A failed erasure took a living channel out of every backup.

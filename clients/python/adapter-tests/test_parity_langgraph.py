@@ -11,7 +11,7 @@ from typing import Annotated, Any
 
 import pytest
 from langchain.agents import create_agent
-from langchain.agents.middleware import HumanInTheLoopMiddleware, after_agent, after_model
+from langchain.agents.middleware import HumanInTheLoopMiddleware, after_agent, after_model, before_agent
 from langchain.tools import InjectedToolCallId
 from langchain_core.language_models import BaseChatModel
 from langchain_core.messages import (
@@ -111,14 +111,16 @@ def program(graph: Any, script: Script, *, own_reply: Any = True, **options: Any
     return Program(script, alone, handler, **options)
 
 
-def agent_of(world: World, *, asks: bool = True, is_public: bool = False, **options: Any) -> Any:
+def agent_of(
+    world: World, *, asks: bool = True, is_public: bool = False, is_direct: bool = False, **options: Any
+) -> Any:
     @tool_of
     async def look(id: Annotated[str, InjectedToolCallId]) -> str:
         """Looks."""
         await world.effect("look", id)
         return "Found."
 
-    @tool_of
+    @tool_of(return_direct=is_direct)
     async def refund(id: Annotated[str, InjectedToolCallId]) -> str:
         """Refunds."""
         if asks and interrupt("May I?") is not True:
@@ -168,6 +170,16 @@ def a_thinking_agent_as_a_node(world: World) -> Program:
 
 
 @PROGRAMS.append
+def a_tool_whose_result_is_the_answer(world: World) -> Program:
+    return program(agent_of(world, is_direct=True), LOOK_THEN_REFUND)
+
+
+@PROGRAMS.append
+def a_subgraph_s_tool_whose_result_is_the_answer(world: World) -> Program:
+    return program(chain(MessagesState, agent=agent_of(world, is_direct=True)).compile(), LOOK_THEN_REFUND)
+
+
+@PROGRAMS.append
 def approvals_in_a_batch(world: World) -> Program:
     agent = agent_of(world, asks=False, middleware=[HumanInTheLoopMiddleware({"refund": True})])
     return program(agent, LOOK_THEN_REFUND, own_reply={"decisions": [{"type": "approve"}]})
@@ -213,6 +225,49 @@ def a_hook_that_redacts_a_public_model_s_answer(world: World) -> Program:
 def a_node_that_refuses_a_subgraph_s_answer(world: World) -> Program:
     graph = chain(MessagesState, agent=agent_of(world), guard=lambda state: refuse(state))
     return program(graph.compile(), LOOK_THEN_LEAK, has_own_history=False)
+
+
+@PROGRAMS.append
+def a_hook_that_edits_the_user_s_message_in_place(world: World) -> Program:
+    def mask(state: Any, _: Any) -> None:
+        state["messages"][-1].content = state["messages"][-1].text.replace("me", "**")
+
+    return program(agent_of(world, middleware=[before_agent(mask)]), LOOK_THEN_REFUND)
+
+
+def drafting(world: World, **later: Any) -> Any:
+    """A subgraph whose own code makes a message of what its model has said."""
+
+    async def think(state: Notes) -> Any:
+        return {"summary": (await asker(world)(state))["messages"][0].text}
+
+    def draft(state: Notes) -> Any:
+        return {"messages": [AIMessage(state["summary"])]}
+
+    return chain(Notes, think=think, draft=draft, **later).compile()
+
+
+def withdraw(state: Any) -> Any:
+    if SECRET in (draft := state["messages"][-1]).text:
+        return {"messages": [RemoveMessage(draft.id), AIMessage("I can't say.")]}
+
+
+@PROGRAMS.append
+def a_subgraph_that_withdraws_its_draft(world: World) -> Program:
+    graph = chain(MessagesState, inner=drafting(world, guard=withdraw))
+    return program(graph.compile(), {"main": [[f"It is {SECRET}."]]})
+
+
+@PROGRAMS.append
+def a_subgraph_that_refuses_its_draft(world: World) -> Program:
+    graph = chain(MessagesState, inner=drafting(world, guard=lambda state: refuse(state)))
+    return program(graph.compile(), {"main": [[f"It is {SECRET}."]]})
+
+
+@PROGRAMS.append
+def a_node_that_withdraws_a_subgraph_s_draft(world: World) -> Program:
+    graph = chain(MessagesState, inner=drafting(world), guard=withdraw)
+    return program(graph.compile(), {"main": [[f"It is {SECRET}."]]})
 
 
 class Deltas(TypedDict):
