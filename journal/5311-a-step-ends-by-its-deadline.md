@@ -13,7 +13,10 @@
 
 4701 feared that a turn whose text overdraws a rate before a step would never get past it. Now each attempt stores at least the record that ended it. A `begin` that an earlier attempt has stored is not waited for again: if it is refused, the worker only makes the checks that storing it would have made.
 
-The deadline is slept in two halves, so that a handler which blocks its event loop does not use up another step's time.
+**What failed.** The deadline first counted from each step's call. An independent test found that a mere queue of 300 steps then cancelled its tools in every attempt, for ever (`many-steps-never-end`).
+It now counts from the latest record that was stored, as for any call that has many parts. `test_steps_that_queue_for_longer_than_the_timeout_run_once` shows that.
+
+The deadline is slept in parts, so that a handler which blocks its event loop does not use up another step's time.
 
 **Costs.** A refusal that lasts longer than the client's `timeout` now costs one more attempt, and cancels the tools that run beside that step. A handler that names its steps differently in each attempt has no such progress.
 

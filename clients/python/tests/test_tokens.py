@@ -406,6 +406,28 @@ async def test_a_step_that_a_quota_keeps_out_ends_by_its_deadline(
         assert (turn["text"], turn["attempt"], runs) == ("result", attempts, [runs_in])
 
 
+async def test_steps_that_queue_for_longer_than_the_timeout_run_once(
+    guarded: Cluster, clean_loop: None
+) -> None:
+    runs: list[int] = []
+
+    async def answer(turn: Turn) -> AsyncIterator[str]:
+        await asyncio.gather(*(turn.step(str(it), partial(runs.append, it)) for it in range(120)))
+        yield "done"
+
+    async with (
+        client_of_turns(guarded, "ops --admin") as ops,
+        client_of_turns(guarded, "agent --send --consume --quota-messages-per-second 10", 10) as agent,
+        background() as spawn,
+    ):
+        await (turns := await Turns.open(ops)).send("c", "?")
+        await agent.admin.describe()
+        spawn((await Turns.open(agent)).serve(answer, deadline=PATIENCE))
+        await until(lambda: len(runs) >= 120)
+        await completed(turns, "c")
+        assert ((await turns.read("c"))[0]["attempt"], sorted(runs)) == (1, list(range(120)))
+
+
 async def test_a_step_that_is_too_large_for_a_quota_raises(guarded: Cluster, clean_loop: None) -> None:
     async def answer(turn: Turn) -> AsyncIterator[str]:
         with pytest.raises(runnel.Refused, match="MESSAGE_TOO_LARGE"):

@@ -217,6 +217,7 @@ impl Worker<'_> {
                         }
                         (outcome, _) => Ok(outcome?),
                     };
+                    draft.with(|draft| draft.steps_taken += 1);
                     if !self.heed_halt(draft) {
                         _ = done.send(outcome);
                     }

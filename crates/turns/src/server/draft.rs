@@ -24,6 +24,7 @@ const MAX_ANSWER_BYTES: usize = 32 << 20;
 const PIECE_OVERHEAD: usize = 112;
 const MAX_USAGE_BYTES: usize = 4 << 10;
 const MAX_REASON_BYTES: usize = 1 << 10;
+const TIMEOUT_PARTS: u32 = 8;
 
 /// What a host says of an attempt, besides its chunks.
 #[derive(Deserialize)]
@@ -139,6 +140,8 @@ pub struct Draft {
     usage_version: u64,
     is_usage_unsent: bool,
     pub steps: VecDeque<(Step, oneshot::Sender<Outcome<()>>)>,
+    /// How many of those the worker has dealt with.
+    pub steps_taken: u64,
     /// The results that are stored, or on their way, by their steps' names.
     pub results: BTreeMap<String, Json>,
     /// How the attempt ends, once that is known. No chunk is accepted afterwards.
@@ -173,8 +176,8 @@ fn attempt_over<T>() -> Outcome<T> {
 
 /// Takes effect before it returns, and so in its order among the chunks.
 ///
-/// A step whose record is not stored by its deadline ends its attempt, as an outage does. A mere error would pass for
-/// the tool's own. The worker still stores the record, so the next attempt gets further.
+/// A step ends its attempt if no step's record is stored for a whole timeout, as an outage does. A mere error would pass
+/// for the tool's own. The worker still stores the record, so the next attempt gets further.
 pub fn take_note(
     io: Io,
     attempt: u64,
@@ -184,11 +187,14 @@ pub fn take_note(
     let taken = draft.as_ref().map_or_else(attempt_over, |draft| draft.update(|draft| draft.take_note(note)));
     async move {
         let (Some(mut stored), Some(draft)) = (taken?, draft) else { return Ok(()) };
-        // In two halves, since a handler that blocks its event loop must not use up the record's time.
-        for _ in 0..2 {
-            if let Some(outcome) = io.within(io.timeout / 2, &mut stored).await {
+        // In parts, since a handler that blocks its event loop must not use up the record's time.
+        let (mut taken, mut idle_parts) = (draft.with(|it| it.steps_taken), 0);
+        while idle_parts < TIMEOUT_PARTS {
+            if let Some(outcome) = io.within(io.timeout / TIMEOUT_PARTS, &mut stored).await {
                 return outcome.unwrap_or_else(|_| attempt_over());
             }
+            let before = std::mem::replace(&mut taken, draft.with(|it| it.steps_taken));
+            idle_parts = if taken == before { idle_parts + 1 } else { 0 };
         }
         if draft.update(Draft::put_off) {
             io.emit(Event::AttemptCancelled { attempt });
@@ -215,6 +221,7 @@ impl Draft {
             usage_version: 0,
             is_usage_unsent: false,
             steps: VecDeque::new(),
+            steps_taken: 0,
             results: turn.steps.clone(),
             ending: None,
             problem: None,
