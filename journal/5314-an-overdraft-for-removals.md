@@ -11,6 +11,9 @@
 | Judge events by the subject's bytes in the feed alone | A topic is counted by itself only while it has a quota, and a feed may have none. |
 | **Count the events themselves** | Chosen. Each node lends a subject 4 MiB for removals beyond its quota, until one of them fits again. |
 
+An independent test then found that a deletion in a folder still ended as unknown, since the quota refused the compaction of the folder's index. That can be far larger than an event, so the deletion drops the index instead, and the next list rebuilds it.
+Such a subject's trims are still refused, and change nothing. Their records can have a megabyte, and would use up what its deletions need.
+
 **Cost.** A subject with `admin` on a conversation can pass its token's quota by 4 MiB more on each node, and again after that node's restart. One that has used this up must wait until its old events have left the feed.
 
 **Tests.** `test_a_subject_far_over_a_quota_deletes_beside_a_feed`, and `removals_overdraw_a_lowered_quota_only_so_far`.

@@ -317,7 +317,8 @@ async def test_a_subject_far_over_a_quota_deletes_beside_a_feed(
     async with opened("ops --admin --topic *") as (_, turns):
         await turns.subscribe("billing")
         async with opened(quota("10MiB")) as (_, tenant):
-            await tenant.send("c", os.urandom(100_000).hex())
+            await tenant.send("ada/kept", os.urandom(100_000).hex())
+            await tenant.send("ada/gone", os.urandom(100_000).hex())
         async with opened(quota("10KiB")) as (client, _):
 
             async def is_refused() -> bool:
@@ -326,8 +327,12 @@ async def test_a_subject_far_over_a_quota_deletes_beside_a_feed(
 
             await until(is_refused)
         async with runnel.Client(token=token_with(quota("10KiB")), timeout=PATIENCE) as client:
-            await Turns(client, "turns").delete("c")
-        assert await turns.read("c") == []
+            await Turns(client, "turns").delete("ada/gone")
+            index = await asyncio.gather(
+                client.read("ada/.conversations", topic="turns"), return_exceptions=True
+            )
+        assert await turns.read("ada/gone") == [] and "gone" not in repr(index)
+        assert [it["name"] for it in await turns.list("ada/")] == ["ada/kept"]
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a committed trim counts as reported")

@@ -89,6 +89,8 @@ pub struct Io {
     pub timeout: Duration,
     /// The deadline that all calls through this handle share. Without one, each has the timeout to itself.
     pub shared_deadline: Option<Instant>,
+    /// No refusal by a quota is waited out beyond this.
+    pub quota_deadline: Option<Instant>,
     /// Whether its queries are the later parts of a [`Snapshot`].
     pub is_for_snapshot: bool,
 }
@@ -192,6 +194,7 @@ impl Io {
             began: now,
             timeout,
             shared_deadline: None,
+            quota_deadline: None,
             is_for_snapshot: false,
         }
     }

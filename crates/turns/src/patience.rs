@@ -36,7 +36,13 @@ impl Patience {
     /// Returns when the call is worth repeating, or else gives its failure back.
     pub async fn wait_out(&mut self, failure: Failure) -> Outcome<()> {
         let pause = failure.error().retry_delay().unwrap_or(self.pause);
-        let has_time = self.io.shared_deadline.is_none_or(|it| self.io.now() + pause + TIME_TO_ANSWER < it);
+        let for_quota = self.io.quota_deadline.filter(|_| failure.code() == Code::QuotaExceeded);
+        let has_time = self
+            .io
+            .shared_deadline
+            .into_iter()
+            .chain(for_quota)
+            .all(|it| self.io.now() + pause + TIME_TO_ANSWER < it);
         if !(has_time && matches!(&failure, Failure::Refused(error) if error.is_transient())) {
             return Err(failure);
         }

@@ -48,6 +48,8 @@ const MAX_PAGE: usize = 1_000;
 pub const AT_ONCE: usize = 64;
 /// A message is stored already, so its sender and its worker wait no longer than this for the entry.
 pub const PATIENCE: Duration = Duration::from_secs(1);
+/// A deletion waits this long for a quota that refuses its index's compaction, which is mostly enough for a rate.
+const QUOTA_PATIENCE: Duration = Duration::from_secs(1);
 /// A topic can stay at a limit for long, so the tries at an entry come to be this far apart.
 const LONGEST_PAUSE: Duration = Duration::from_secs(60);
 /// An import lists its conversations in records of at most this size, and in so many folders at once.
@@ -370,9 +372,17 @@ async fn absent(topic: &Topic, folder: &str, leaves: Vec<String>) -> Outcome<BTr
 /// Takes a deleted conversation's name out of its folder's index.
 pub async fn unlist(topic: &Topic, name: &str) -> Outcome<()> {
     let Some((folder, leaf)) = name.rsplit_once('/') else { return Ok(()) };
+    let mut hasty = topic.clone();
+    hasty.io.quota_deadline = Some(topic.io.now() + QUOTA_PATIENCE);
+    let unlisted = match compact(&hasty, folder, [leaf.to_owned()].into()).await {
+        // That needs no room, and the next list rebuilds it.
+        Err(failure) if failure.code() == Code::QuotaExceeded => {
+            delete_channel(topic, topic.channel(&index_of(folder))).await
+        }
+        outcome => outcome,
+    };
     // No list shows the name any more. A token for this one conversation, or a full disk, leaves it to the next compaction.
-    unless(&[Code::Forbidden, Code::DiskFull], compact(topic, folder, [leaf.to_owned()].into()).await)
-        .map(drop)
+    unless(&[Code::Forbidden, Code::DiskFull], unlisted).map(drop)
 }
 
 /// The next compaction makes up for one that fails.
