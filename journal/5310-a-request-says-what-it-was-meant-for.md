@@ -23,6 +23,9 @@ The first is `expected_life`, and needs no clock. The second is `not_after`, in 
 An unmet proviso gets 412 and the time, and a page that is still there asks again with another. So nobody hears of a refusal unless a deletion has intervened and an earlier attempt may have been deleted with the conversation. That page gets `UnknownOutcome`, where its repeat used to bring the message back.
 A request without a proviso is treated as before, so nothing that 5150 lists can recur.
 
+An independent test found two faults of the first form. A standby's copy has another life, so a failover passed for a deletion. The page now goes on if it sees one of its turns there, with the same id and time.
+And a page repeated a first message whose turn had come and gone during one attempt. A message whose turn has been shown now counts as stored.
+
 **Costs.** A first message that takes over 5 s to reach its shard is stored only by a repeat. It is thus not stored if its page is closed meanwhile, or while every attempt takes that long. A page that has missed a deletion makes one request more.
 
 ## What stays open
@@ -31,4 +34,4 @@ A request without a proviso is treated as before, so nothing that 5150 lists can
 - A first message whose attempt fails at once, and whose copy lands within its 5 s, after a repeat and a deletion.
 - Until its first snapshot a page has only its own clock. If that is fast, its first message can be late by as much. Asking for the time first would have cost most new conversations a round trip.
 
-**Tests.** `test_turns_late.py`, the four tests of a page at the end of `turns.test.ts`, and the case `a-woken-server-revives-a-deleted-conversation`, which now passes. The three cases of 5150 pass too.
+**Tests.** `test_turns_late.py`, the tests of a page at the end of `turns.test.ts`, and the case `a-woken-server-revives-a-deleted-conversation`, which now passes. The three cases of 5150 pass too.

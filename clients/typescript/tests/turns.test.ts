@@ -1501,14 +1501,50 @@ test("a page's late first message revives no conversation, though the page's clo
 test("a page repeats no message that may have been deleted, but sends it when told to", async (t) => {
   const { turns } = await setUp(t);
   await turns.send("c", "first");
-  const { page, wake } = await pageBesideFrozenServer(t, turns, async () => {
-    equal(await wake(), 202);
-    await turns.delete("c");
-  });
+  const { page } = await pageBesideFrozenServer(t, turns, () => turns.delete("c"));
   await rejects(page.send("secret", "a"), { name: "UnknownOutcome" });
   deepEqual(await turns.read("c"), []);
   await page.send("secret", "a");
   equal((await turns.read("c")).length, 1);
+});
+
+test("a page does not repeat a first message whose turn it has seen", async (t) => {
+  const { turns } = await setUp(t);
+  const { page } = await pageBesideFrozenServer(t, turns, async () => {
+    await turns.send("c", "secret", { id: "a" });
+    await until(() => page.turns.length);
+    await turns.delete("c");
+    await until(() => !page.turns.length);
+  });
+  equal(await page.send("secret", "a"), "a");
+  deepEqual(await turns.read("c"), []);
+});
+
+test("a page's message follows its conversation to a standby", async (t) => {
+  const [{ turns: first }, { turns: standby }] = [await setUp(t), await setUp(t)];
+  const turn = { conversation: "c", id: "old", content: "?", created_at: 1e12, ended_at: 1e12 };
+  await first.import([turn]);
+  const lifeIn = async (turns: Turns<string>) => (await turns.read("c"))[0]?.cursor.split("-")[1];
+  do await standby.delete("c").then(() => standby.import([turn]));
+  while ((await lifeIn(standby)) === (await lifeIn(first)));
+  const outage = new AbortController();
+  const page = new Conversation<string>("/c", () => {}, {
+    onError() {},
+    async fetch(url, init) {
+      const request = new Request(`http://app${url}`, init);
+      if (outage.signal.aborted) return fetchHandler(standby, OPEN)(request);
+      if (init.method === "POST") throw (outage.abort(), new TypeError("the region is lost"));
+      const response = await fetchHandler(first, OPEN)(request);
+      return new Response(
+        response.body!.pipeThrough(new TransformStream(), { signal: outage.signal }),
+        response,
+      );
+    },
+  });
+  t.after(() => page.close());
+  await until(() => page.turns.length);
+  await page.send("new", "a");
+  equal((await standby.read("c"))[1]?.id, "a");
 });
 
 test("a page that has missed a deletion, or whose clock is slow, still sends", async (t) => {

@@ -328,6 +328,8 @@ export class Conversation {
     #stops = new Map();
     /** The routes and ids of the requests that have had an attempt with an unknown outcome, and no success. */
     #inDoubt = new Set();
+    /** The ids of the messages that are being posted, each with whether an event has shown its turn since. */
+    #posting = new Map();
     /** The id of the latest message, unless that was refused. */
     #lastSent;
     /** The parents that this page's messages have named, so that an edit which is sent again stays an edit. */
@@ -466,7 +468,11 @@ export class Conversation {
         try {
             const body = JSON.stringify(message);
             this.#setPending(id, { ...message, status: "sending" });
-            await this.#inOrder(Infinity, () => this.#post("messages", id, body, (_, answer) => fieldOf(answer, "id") === id));
+            await this.#inOrder(Infinity, () => {
+                this.#posting.set(id, false);
+                const posted = this.#post("messages", id, body, (_, answer) => fieldOf(answer, "id") === id);
+                return posted.finally(() => this.#posting.delete(id));
+            });
         }
         catch (error) {
             if (!(error instanceof UnknownOutcome) && this.#lastSent === id)
@@ -630,6 +636,10 @@ export class Conversation {
                     const before = this.turns;
                     this.turns = events.reduce(applyEvent, before);
                     for (const event of events) {
+                        const shown = event.type === "snapshot" ? event.turns : event.type === "turn" ? [event.turn] : [];
+                        for (const { id } of shown)
+                            if (this.#posting.has(id))
+                                this.#posting.set(id, true);
                         if (event.type !== "snapshot")
                             continue;
                         this.#noteTime(event.time);
@@ -718,9 +728,14 @@ export class Conversation {
         const deadline = performance.now() + REPEAT_FOR_MS + uploadMsOf(body);
         // An attempt that waits in a frozen server must not act after a deletion. So each names the conversation that this
         // page has seen, or else the time at which this page stops waiting for it.
-        let [seen, isSeenDeleted, isUnclear] = [undefined, false, false];
+        let [known, isKnownDeleted, isUnclear] = [this.turns, false, false];
         for (let failures = 0;; await pause(failures++)) {
-            seen = isSeenDeleted ? undefined : (seen ?? this.turns[this.turns.length - 1]?.cursor);
+            // A message whose turn has been shown is stored, and a repeat could bring it back after a deletion.
+            if (isUnclear && route === "messages" && this.#posting.get(id))
+                return void this.#inDoubt.delete(request);
+            if (!known.length)
+                known = this.turns;
+            const seen = isKnownDeleted ? undefined : known[known.length - 1]?.cursor;
             const proviso = seen ? { seen } : { not_after: this.#serversTime() + SILENCE_MS + uploadMsOf(body) };
             try {
                 await this.#attempt(route, `${body.slice(0, -1)},"proviso":${JSON.stringify(proviso)}}`, isReceipt);
@@ -732,10 +747,18 @@ export class Conversation {
                 if (!isRefusal)
                     this.#inDoubt.add(request);
                 isUnclear ||= !isRefusal;
-                // If an earlier attempt may have been deleted with the conversation, a repeat would bring it back.
-                const needsOtherProviso = isRefusal && error.status === UNMET && !(seen && isUnclear);
-                if (needsOtherProviso && seen)
-                    isSeenDeleted = true;
+                let needsOtherProviso = isRefusal && error.status === UNMET;
+                if (needsOtherProviso && seen && !isUnclear) {
+                    isKnownDeleted = true;
+                }
+                else if (needsOtherProviso && seen) {
+                    // An earlier attempt may have been deleted with the conversation, unless that has only moved, as to a standby.
+                    // The page has the old turns until it has found out.
+                    const identityOf = (turn) => `${turn.created_at} ${turn.id}`;
+                    const kept = new Set(this.turns.map(identityOf));
+                    needsOtherProviso = !this.#isClosed && known.some((turn) => kept.has(identityOf(turn)));
+                    known = this.turns;
+                }
                 // A refusal speaks only for its own attempt. An earlier one may still be waiting in a frozen server.
                 const isFinal = isRefusal && error.isFinal && !needsOtherProviso;
                 if (isFinal || performance.now() + retryAfterOf(error) > deadline)
