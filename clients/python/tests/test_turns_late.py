@@ -126,5 +126,5 @@ async def test_a_server_that_may_only_send_heeds_provisos(
         await turns.delete("c")
         await turns.send("c", "new")
         assert await send(old)
-        await Turns(web, "turns")._link.ask("stop", conversation="c", proviso=old)
+        assert await Turns(web, "turns")._link.ask("stop", conversation="c", proviso=old)
         assert [(it["content"], it["stopping"]) for it in await turns.read("c")] == [("new", False)]

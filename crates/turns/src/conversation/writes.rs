@@ -420,7 +420,11 @@ pub async fn stop(topic: Topic, Stop { conversation: name, id, key, proviso }: S
     if let Some(Proviso::Seen(cursor)) = proviso {
         append.expected_life = cursor.position.life;
     }
-    conversation.append_unless_deleted(append).await.map(drop)
+    let is_stored = conversation.append_unless_deleted(append).await?;
+    match proviso {
+        Some(seen @ Proviso::Seen(_)) if !is_stored => Err(seen.refusal()),
+        _ => Ok(()),
+    }
 }
 
 /// Refused with `NOT_AVAILABLE` unless this reply, or an equal one, is what the handler gets.
