@@ -14,11 +14,14 @@
 4701 feared that a turn whose text overdraws a rate before a step would never get past it. Now each attempt stores at least the record that ended it. A `begin` that an earlier attempt has stored is not waited for again: if it is refused, the worker only makes the checks that storing it would have made.
 
 **What failed.** The deadline first counted from each step's call. An independent test found that a mere queue of 300 steps then cancelled its tools in every attempt, for ever (`many-steps-never-end`).
-It now counts from the latest record that was stored, as for any call that has many parts. `test_steps_that_queue_for_longer_than_the_timeout_run_once` shows that.
+On a server at a quota of 20 messages a second, 11 to 16% of the tools ran again, since they were cancelled beside a step that kept losing the race for the rate (`a-busy-server-s-quota-repeats-tools`).
+So the deadline now counts from the latest step's record that the client has stored, and **no running tool is ever cancelled for it.** `test_steps_that_queue_for_longer_than_the_timeout_run_once` and `test_a_step_that_a_quota_keeps_out_ends_without_cancelling_a_tool` show that.
 
 The deadline is slept in parts, so that a handler which blocks its event loop does not use up another step's time.
 
-**Costs.** A refusal that lasts longer than the client's `timeout` now costs one more attempt, and cancels the tools that run beside that step. A handler that names its steps differently in each attempt has no such progress.
+**Cost.** A stall that lasts longer than the client's `timeout` costs one more attempt.
+
+**Still open.** A step waits on while a tool of its attempt runs, and so for good inside another step. It also does while its server stores other steps, as beside only some full disks. Ending it there is what repeated effects.
 
 **Test.** `test_a_step_that_a_quota_keeps_out_ends_by_its_deadline`. As an expected failure it asked for `Refused`, which would say that the step has had no effect. It now requires the cancellation, one run of the tool, and the finished turn.
 

@@ -406,6 +406,60 @@ async def test_a_step_that_a_quota_keeps_out_ends_by_its_deadline(
         assert (turn["text"], turn["attempt"], runs) == ("result", attempts, [runs_in])
 
 
+@pytest.mark.parametrize(
+    "place",
+    [
+        "beside",
+        pytest.param("inside", marks=pytest.mark.xfail(strict=True, reason="its tool would run again")),
+    ],
+)
+async def test_a_step_that_a_quota_keeps_out_ends_without_cancelling_a_tool(
+    place: str, guarded: Cluster, clean_loop: None
+) -> None:
+    runs: list[str] = []
+    is_full, has_ended = asyncio.Event(), asyncio.Event()
+
+    async def answer(turn: Turn) -> AsyncIterator[str]:
+        with contextlib.suppress(ZeroDivisionError):
+            await turn.step("failed", lambda: 1 / 0)
+        try:
+            if place == "beside":
+                await asyncio.gather(turn.step("slow", slow), turn.step("fill", fill_quota))
+            else:
+                await turn.step("outer", partial(turn.step, "fill", fill_quota))
+        finally:
+            has_ended.set()
+        yield "done"
+
+    async def slow() -> None:
+        runs.append("slow")
+        await is_full.wait()
+        # Longer than the timeout.
+        await asyncio.sleep(12)
+
+    async def fill_quota() -> None:
+        await ops.admin.set_topic("turns", quota_stored_bytes=20_000)
+        with pytest.raises(runnel.Refused, match="QUOTA_EXCEEDED"):
+            while True:
+                await agent.send("c", "x", topic="turns")
+        is_full.set()
+
+    async with (
+        client_of_turns(guarded, "ops --admin") as ops,
+        client_of_turns(guarded, "agent --send --consume", 10) as agent,
+        background() as spawn,
+    ):
+        await (turns := await Turns.open(ops)).send("c", "?")
+        await agent.admin.describe()
+        await agent.send("c", "x" * 100_000, topic="turns")
+        spawn((await Turns.open(agent)).serve(answer, deadline=PATIENCE))
+        await until(is_full.is_set)
+        await asyncio.wait_for(has_ended.wait(), PATIENCE if place == "beside" else 13)
+        await ops.admin.set_topic("turns", quota_stored_bytes=0)
+        await completed(turns, "c")
+        assert runs == ["slow"] * (place == "beside")
+
+
 async def test_steps_that_queue_for_longer_than_the_timeout_run_once(
     guarded: Cluster, clean_loop: None
 ) -> None:

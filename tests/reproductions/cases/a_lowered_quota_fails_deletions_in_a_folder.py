@@ -40,8 +40,12 @@ async def main():
     asyncio.create_task(turns.serve(answer))
 
     async def with_quota(quota):
-        command = f"token create ada --admin --send --consume --topic '*' --expires 1h --quota-stored-bytes {quota}"
-        return await Turns.open(await runnel.Client(cluster.servers, token=sh(f"cd {cluster.root} && '{BIN}' {command}").strip()))
+        command = (
+            f"token create ada --admin --send --consume --topic '*' --expires 1h --quota-stored-bytes {quota}"
+        )
+        return await Turns.open(
+            await runnel.Client(cluster.servers, token=sh(f"cd {cluster.root} && '{BIN}' {command}").strip())
+        )
 
     before = await with_quota("1GiB")
     for name in NAMES:
@@ -55,7 +59,9 @@ async def main():
     left = sum([bool(await turns.read(name)) for name in NAMES[:3]])
     kept = 0
     if FOLDER and (await ops.inspect(f"{FOLDER}.conversations", topic="turns")).exists:
-        index = b"".join(it.body for it in (await ops.read(f"{FOLDER}.conversations", topic="turns")).messages)
+        index = b"".join(
+            it.body for it in (await ops.read(f"{FOLDER}.conversations", topic="turns")).messages
+        )
         kept = sum(name.removeprefix(FOLDER).encode() in index for name in NAMES[:3])
     judge(
         set(deletions) == {"ok"} and not left and not kept,

@@ -20,7 +20,9 @@ import runnel
 from runnel.turns import Turns
 
 PACKAGE = pathlib.Path(runnel.__file__).resolve().parent
-ADAPTERS = glob.glob(os.environ.get("ADAPTERS_PATH", f"{PACKAGE.parents[1]}/adapter-tests/.venv/lib/*/site-packages"))
+ADAPTERS = glob.glob(
+    os.environ.get("ADAPTERS_PATH", f"{PACKAGE.parents[1]}/adapter-tests/.venv/lib/*/site-packages")
+)
 NAMES = [f"ada/{number}" for number in range(5)]
 SERVER = """
 import uvicorn
@@ -61,7 +63,10 @@ def listens():
 
 
 async def serve(cluster):
-    env = os.environ | {"PYTHONPATH": ":".join([str(PACKAGE.parent), *ADAPTERS]), "RUNNEL_SERVERS": cluster.servers}
+    env = os.environ | {
+        "PYTHONPATH": ":".join([str(PACKAGE.parent), *ADAPTERS]),
+        "RUNNEL_SERVERS": cluster.servers,
+    }
     server = subprocess.Popen([sys.executable, "-c", SERVER], env=env)
     require(await until(listens, 60), "The server did not start. Set ADAPTERS_PATH.")
     return server
@@ -74,13 +79,19 @@ async def main():
     command = ["node", "--input-type=module", "-e", PAGE, PACKAGE / "turns/browser.js", *NAMES]
     page = subprocess.Popen(command, stdout=subprocess.PIPE, text=True)
     for name in NAMES:
-        require(await comes_to(turns, name, ["completed"] * (2 if os.environ.get("CONTROL") else 1), 30), "A turn did not end.")
+        require(
+            await comes_to(turns, name, ["completed"] * (2 if os.environ.get("CONTROL") else 1), 30),
+            "A turn did not end.",
+        )
     await asyncio.sleep(1)
     await asyncio.gather(*map(turns.delete, NAMES))
     ends = (await asyncio.to_thread(page.stdout.readline)).strip()
     await asyncio.sleep(1)
     back = [(turn["content"], turn["status"]) for name in NAMES for turn in await turns.read(name)]
-    judge(not back, f"{len(back)} of {len(NAMES)} deleted conversations are back: {back[:1]}. The pages got: {ends}.")
+    judge(
+        not back,
+        f"{len(back)} of {len(NAMES)} deleted conversations are back: {back[:1]}. The pages got: {ends}.",
+    )
 
 
 asyncio.run(main())

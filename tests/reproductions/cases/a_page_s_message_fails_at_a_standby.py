@@ -20,7 +20,9 @@ import runnel
 from runnel.turns import Turns
 
 PACKAGE = pathlib.Path(runnel.__file__).resolve().parent
-ADAPTERS = glob.glob(os.environ.get("ADAPTERS_PATH", f"{PACKAGE.parents[1]}/adapter-tests/.venv/lib/*/site-packages"))
+ADAPTERS = glob.glob(
+    os.environ.get("ADAPTERS_PATH", f"{PACKAGE.parents[1]}/adapter-tests/.venv/lib/*/site-packages")
+)
 NAMES = [f"ada/{number}" for number in range(5)]
 SERVER = """
 import uvicorn
@@ -51,7 +53,10 @@ def listens():
 
 
 async def serve(cluster):
-    env = os.environ | {"PYTHONPATH": ":".join([str(PACKAGE.parent), *ADAPTERS]), "RUNNEL_SERVERS": cluster.servers}
+    env = os.environ | {
+        "PYTHONPATH": ":".join([str(PACKAGE.parent), *ADAPTERS]),
+        "RUNNEL_SERVERS": cluster.servers,
+    }
     server = subprocess.Popen([sys.executable, "-c", SERVER], env=env)
     require(await until(listens, 60), "The server did not start. Set ADAPTERS_PATH.")
     return server

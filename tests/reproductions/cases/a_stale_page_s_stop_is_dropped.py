@@ -20,7 +20,9 @@ import runnel
 from runnel.turns import Turns
 
 PACKAGE = pathlib.Path(runnel.__file__).resolve().parent
-ADAPTERS = glob.glob(os.environ.get("ADAPTERS_PATH", f"{PACKAGE.parents[1]}/adapter-tests/.venv/lib/*/site-packages"))
+ADAPTERS = glob.glob(
+    os.environ.get("ADAPTERS_PATH", f"{PACKAGE.parents[1]}/adapter-tests/.venv/lib/*/site-packages")
+)
 NAMES = [f"ada/{number}" for number in range(5)]
 SERVER = """
 import sys, uvicorn
@@ -55,14 +57,19 @@ def listens(port):
 
 async def main():
     cluster = Cluster(3, shards=3, secure=True)
-    os.environ.update(cluster.access, RUNNEL_SERVERS=cluster.servers, PYTHONPATH=":".join([str(PACKAGE.parent), *ADAPTERS]))
+    os.environ.update(
+        cluster.access, RUNNEL_SERVERS=cluster.servers, PYTHONPATH=":".join([str(PACKAGE.parent), *ADAPTERS])
+    )
     turns = await Turns.open(await runnel.Client())
     asyncio.create_task(turns.serve(answer))
     rights = "--send --read" if os.environ.get("CONTROL") else "--send"
     token = sh(f"cd {cluster.root} && '{BIN}' token create web {rights} --topic '*' --expires 1h").strip()
     subprocess.Popen([sys.executable, "-c", SERVER, "22501"], env=os.environ | {"RUNNEL_TOKEN": token})
     reader = subprocess.Popen([sys.executable, "-c", SERVER, "22502"])
-    require(await until(lambda: listens(22501) and listens(22502), 60), "The servers did not start. Set ADAPTERS_PATH.")
+    require(
+        await until(lambda: listens(22501) and listens(22502), 60),
+        "The servers did not start. Set ADAPTERS_PATH.",
+    )
     command = ["node", "--input-type=module", "-e", PAGE, PACKAGE / "turns/browser.js", *NAMES]
     page = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
     for name in NAMES:
@@ -75,7 +82,9 @@ async def main():
     ends = (await asyncio.to_thread(page.stdout.readline)).strip()
     await asyncio.sleep(4)
     found = [it for name in NAMES for it in await statuses(turns, name)]
-    judge(found == ["stopped"] * len(NAMES), f"The messages and stops gave {ends}, and the turns are {found}.")
+    judge(
+        found == ["stopped"] * len(NAMES), f"The messages and stops gave {ends}, and the turns are {found}."
+    )
 
 
 asyncio.run(main())

@@ -39,7 +39,9 @@ async def main():
     links = LongLinks([1, 2, 3])
     servers = Cluster(3, shards=3, **ADDRESSES).servers
     links.set_round_trip(float(DELAY))
-    turns = await Turns.open(await runnel.Client(servers, **({"timeout": 60} if os.environ.get("CONTROL") else {})))
+    turns = await Turns.open(
+        await runnel.Client(servers, **({"timeout": 60} if os.environ.get("CONTROL") else {}))
+    )
     asyncio.create_task(turns.serve(answer))
     await turns.send("c", "Summarise each document.")
     began = time.time()

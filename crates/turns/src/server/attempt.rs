@@ -215,9 +215,13 @@ impl Worker<'_> {
                             draft.with(|draft| draft.results.remove(&name));
                             Err(failure)
                         }
+                        (Ok(()), Step::Begin { name, .. }) => {
+                            draft.with(|draft| _ = draft.is_running.entry(name).and_modify(|is| *is = true));
+                            Ok(())
+                        }
                         (outcome, _) => Ok(outcome?),
                     };
-                    draft.with(|draft| draft.steps_taken += 1);
+                    lock(&self.server.topic.registry).steps_taken += 1;
                     if !self.heed_halt(draft) {
                         _ = done.send(outcome);
                     }

@@ -12,11 +12,11 @@ use serde_json::value::RawValue;
 
 use super::pieces::Pieces;
 use crate::gaps::Since;
-use crate::io::{Event, Io, refused};
+use crate::io::{Event, refused};
 use crate::json::{Json, MAX_DEPTH, Object, encode};
-use crate::topic::check_label;
+use crate::topic::{Topic, check_label};
 use crate::transcript::{Answer, Mark, Part, Reason, Resumed, Status, Turn, Usage, Wait};
-use crate::watched::Watched;
+use crate::watched::lock;
 
 /// A worker and each watcher hold a running answer in memory. This is enough for 100,000 parts of 300 bytes.
 const MAX_ANSWER_BYTES: usize = 32 << 20;
@@ -42,6 +42,8 @@ pub enum Note {
         /// For a handler whose other notes take another path, and may come later.
         usage: Option<Usage>,
     },
+    /// A step has ended without a result.
+    DropStep(String),
     /// Ends the attempt, and has its handler cancelled.
     Wait {
         wait: Wait,
@@ -140,8 +142,8 @@ pub struct Draft {
     usage_version: u64,
     is_usage_unsent: bool,
     pub steps: VecDeque<(Step, oneshot::Sender<Outcome<()>>)>,
-    /// How many of those the worker has dealt with.
-    pub steps_taken: u64,
+    /// The steps that have no result yet, each with whether it has been let begin.
+    pub is_running: BTreeMap<String, bool>,
     /// The results that are stored, or on their way, by their steps' names.
     pub results: BTreeMap<String, Json>,
     /// How the attempt ends, once that is known. No chunk is accepted afterwards.
@@ -176,24 +178,22 @@ fn attempt_over<T>() -> Outcome<T> {
 
 /// Takes effect before it returns, and so in its order among the chunks.
 ///
-/// A step ends its attempt if no step's record is stored for a whole timeout, as an outage does. A mere error would pass
-/// for the tool's own. The worker still stores the record, so the next attempt gets further.
-pub fn take_note(
-    io: Io,
-    attempt: u64,
-    draft: Option<Watched<Draft>>,
-    note: Note,
-) -> impl Future<Output = Outcome<()>> {
+/// A step ends its attempt if the client stores no step's record for a whole timeout, as an outage does. A mere error would
+/// pass for the tool's own. The worker still stores the record, so the next attempt gets further. A step that only queues,
+/// as for a rate, goes on waiting. So does one beside a running tool, which would have to run again.
+pub fn take_note(topic: Topic, attempt: u64, note: Note) -> impl Future<Output = Outcome<()>> {
+    let Topic { io, registry, .. } = topic;
+    let draft = lock(&registry).drafts.get(&attempt).cloned();
     let taken = draft.as_ref().map_or_else(attempt_over, |draft| draft.update(|draft| draft.take_note(note)));
     async move {
         let (Some(mut stored), Some(draft)) = (taken?, draft) else { return Ok(()) };
         // In parts, since a handler that blocks its event loop must not use up the record's time.
-        let (mut taken, mut idle_parts) = (draft.with(|it| it.steps_taken), 0);
-        while idle_parts < TIMEOUT_PARTS {
+        let (mut taken, mut idle_parts) = (lock(&registry).steps_taken, 0);
+        while idle_parts < TIMEOUT_PARTS || draft.with(|it| it.is_running.values().any(|&is| is)) {
             if let Some(outcome) = io.within(io.timeout / TIMEOUT_PARTS, &mut stored).await {
                 return outcome.unwrap_or_else(|_| attempt_over());
             }
-            let before = std::mem::replace(&mut taken, draft.with(|it| it.steps_taken));
+            let before = std::mem::replace(&mut taken, lock(&registry).steps_taken);
             idle_parts = if taken == before { idle_parts + 1 } else { 0 };
         }
         if draft.update(Draft::put_off) {
@@ -221,7 +221,7 @@ impl Draft {
             usage_version: 0,
             is_usage_unsent: false,
             steps: VecDeque::new(),
-            steps_taken: 0,
+            is_running: BTreeMap::new(),
             results: turn.steps.clone(),
             ending: None,
             problem: None,
@@ -288,9 +288,12 @@ impl Draft {
             Note::BeginStep(name) => {
                 check_label("a step's name", &name)?;
                 let record = Object::of_type("begin").with("id", &self.id).with("name", &name);
+                self.is_running.insert(name.clone(), false);
                 return Ok(Some(self.add_step(Step::Begin { name, record })));
             }
+            Note::DropStep(name) => _ = self.is_running.remove(&name),
             Note::EndStep { name, result, usage } => {
+                self.is_running.remove(&name);
                 if self.results.get(&name).is_some_and(|first| *first != result) {
                     return Err(refused(
                         Code::BadRequest,
