@@ -10,13 +10,12 @@ use runnel_model::ids::ReplicaId;
 use runnel_model::storage::{Job, Missing};
 use runnel_model::summary::LogEnd;
 use runnel_model::time::Instant;
-use runnel_proto::NodeId;
-use runnel_proto::wire;
+use runnel_proto::{NodeId, ShardId, wire};
 use smallvec::SmallVec;
 
 use super::Shard;
 use super::catch_up_pace::CatchUpPace;
-use crate::consensus::{APPEND_BYTES, Follower, JOINING_BYTES};
+use crate::consensus::{APPEND_BYTES, Follower, JOINING_BYTES, Laggard};
 use crate::context::{Context, Extremes, Fetch, Load, NodeEvent, Peer, Purpose, ReadContext};
 
 /// How many reads for lagging followers a node has under way at once. A shard's entries lie apart, so on a network disk
@@ -38,9 +37,13 @@ const UNSETTLED_PROBATION: Duration = Duration::from_secs(60);
 /// Each handover has all of the shard's clients open it again. So handovers are this far apart, unless
 /// the node is stopping or a disk is in trouble.
 const HANDOVER_GAP: Duration = Duration::from_millis(200);
+/// They are closer if a node would otherwise need longer than this to get its share. Each shard then has less of the load.
+const RETURN_TIME: Duration = Duration::from_secs(15);
 /// A reluctant node hands its shards over this far apart, or closer if it would otherwise need longer than this for all.
 const LEAVING_GAP: Duration = Duration::from_millis(100);
 const LEAVING_TIME: Duration = Duration::from_secs(2);
+/// A node that declines to lead only because writes wait hands no shard to one whose writes wait so much longer.
+const SLOWER_WRITE_MILLIS: u32 = 100;
 /// An overburdened node waits this long to see what each handover has done for it.
 const RELIEF_GAP: Duration = Duration::from_millis(750);
 /// A leader whose input waits this long does not wait for a much calmer node to settle.
@@ -103,6 +106,7 @@ impl Heard {
 #[derive(Default)]
 pub struct Followers {
     term: u64,
+    began_at: Instant,
     heard: BTreeMap<NodeId, Heard>,
     /// The nodes whose last heartbeats had no report, as when they have yet to split this shard off.
     pub(super) without_replica: BTreeSet<NodeId>,
@@ -130,7 +134,13 @@ impl Followers {
     pub fn begin(&mut self, term: u64, now: Instant) -> bool {
         let is_new = self.term != term;
         if is_new {
-            *self = Followers { term, majority_at: now, handed_over_at: now, ..Followers::default() };
+            *self = Followers {
+                term,
+                began_at: now,
+                majority_at: now,
+                handed_over_at: now,
+                ..Followers::default()
+            };
         }
         is_new
     }
@@ -210,6 +220,15 @@ impl Followers {
         let heard = self.heard.get(&replica.node()).filter(|heard| heard.replica == replica);
         heard.map_or(0, |heard| heard.members_known_at)
     }
+}
+
+/// How many shards a node leads if all lead as many.
+fn usual_leaders(cx: ReadContext) -> u32 {
+    cx.view.cluster.shards.len().div_ceil(cx.view.cluster.members.len()) as u32
+}
+
+fn handover_gap(cx: ReadContext) -> Duration {
+    HANDOVER_GAP.min(RETURN_TIME / usual_leaders(cx))
 }
 
 impl Shard {
@@ -508,16 +527,26 @@ impl Shard {
         {
             self.begin_handover(cx);
             self.consensus.hand_over(successor);
+        } else if let Some(successor) = self.successor_of_backlog(&followers, cx.read()) {
+            self.begin_handover(cx);
+            self.consensus.hand_over(successor);
         }
+    }
+
+    /// The voter that should lead, because this new leader is far behind it in looking records up.
+    fn successor_of_backlog(&self, followers: &[Follower], cx: ReadContext) -> Option<ReplicaId> {
+        let is_ahead = |node| self.would_serve_sooner(node, self.followers.handed_over_at, cx);
+        let is_any_ahead = followers.iter().any(|follower| is_ahead(follower.id.node()));
+        is_any_ahead.then(|| self.first_fit(followers, true, &is_ahead, cx))?
     }
 
     fn begin_handover(&mut self, cx: &mut Context) {
         cx.local.counters.handovers += 1;
         (self.followers.handing_over_until, self.followers.handed_over_at) =
             (Some(cx.now + HANDOVER_TIMEOUT + 2 * self.link_delay(cx.read())), cx.now);
-        let usual_leaders = cx.view.cluster.shards.len().div_ceil(cx.view.cluster.members.len()) as u32;
+        let usual_leaders = usual_leaders(cx.read());
         cx.quotas.delay_handovers(match cx.view.health.reluctance() {
-            Reluctance::None => cx.now + HANDOVER_GAP,
+            Reluctance::None => cx.now + handover_gap(cx.read()),
             _ if cx.view.is_only_overburdened => cx.now + RELIEF_GAP,
             // A backlog grows for as long as any shard stays, and makes each later handover slower.
             _ if Duration::from_micros(cx.view.health.input_wait_micros.into()) >= TICK => cx.now,
@@ -725,7 +754,8 @@ impl Shard {
             }
             let earlier = cx.view.cluster.shards.iter().take_while(|shard| shard.id != self.shard.0);
             PROBATION
-                + HANDOVER_GAP * earlier.filter(|shard| shard.nodes.first() == Some(&node.0)).count() as u32
+                + handover_gap(cx)
+                    * earlier.filter(|shard| shard.nodes.first() == Some(&node.0)).count() as u32
         };
         let is_relieved =
             cx.view.is_only_overburdened && !cx.view.health.is_strained() && !cx.view.health.has_high_steal();
@@ -741,6 +771,11 @@ impl Shard {
         };
         // A follower that has yet to apply a change of members would not campaign, and the handover would time out.
         let knows_members = |id| self.followers.members_known_at(id) >= self.state.summary.members_changed_at;
+        // A leader lacks witnesses as soon as their disks turn slow, which is before they decline to lead.
+        let has_slower_disk = |peer: &Peer| {
+            cx.view.is_only_slow
+                && peer.health.write_wait_millis > cx.view.health.write_wait_millis + SLOWER_WRITE_MILLIS
+        };
         let is_fit = |follower: &&Follower| {
             let peer = cx
                 .view
@@ -752,7 +787,9 @@ impl Shard {
                 && is_eligible(follower.id.node())
                 && self.followers.keeps_up(follower.id, now)
                 && (must_go || knows_members(follower.id))
-                && peer.is_some_and(|peer| has_passed_probation(follower.id.node(), peer))
+                && peer.is_some_and(|peer| {
+                    has_passed_probation(follower.id.node(), peer) && !has_slower_disk(peer)
+                })
         };
         // While the shard moves, its preferred leader may have no vote yet. One handover is enough.
         let placed = cx.view.cluster.shard(self.shard).filter(|placed| {
@@ -821,8 +858,23 @@ impl Shard {
             && self.is_majority(&current.collect::<SmallVec<[_; 4]>>(), None)
     }
 
+    pub(super) fn laggard(&self, now: Instant) -> Laggard {
+        let is_absent = |it: &Follower| self.followers.of(it.id, now).is_none();
+        let behind = || self.consensus.followers().filter(|it| it.matched < self.state.summary.index);
+        if self.has_joining_follower(now) {
+            Laggard::Joining
+        } else if self.consensus.leads()
+            && now >= self.followers.began_at + SILENCE
+            && behind().all(|it| is_absent(&it))
+        {
+            Laggard::Absent
+        } else {
+            Laggard::Streaming
+        }
+    }
+
     /// Whether a follower that is being fed lacks so little that the entries in memory should wait for it.
-    pub(super) fn has_joining_follower(&self, now: Instant) -> bool {
+    fn has_joining_follower(&self, now: Instant) -> bool {
         let log = self.consensus.log();
         let is_joining = |follower: Follower| {
             self.followers
@@ -852,7 +904,11 @@ impl Shard {
                 continue;
             };
             let fixed_rate = cx.view.config.move_bytes_per_second / cx.view.leaders.max(1) as u64;
+            // The control group has little, and an operator needs it first.
+            let link = cx.view.peers.all.get(&follower.id.node()).map(|peer| &peer.queue);
+            let link = link.filter(|_| self.shard != ShardId::CONTROL);
             if follower.waiting
+                && link.is_none_or(|link| link.may_feed())
                 && (!must_yield || heard.pace.allows_more(log.total_bytes(), fixed_rate, cx.now))
                 && !heard.fetching
                 && !heard.takes_no_entries
@@ -872,6 +928,7 @@ impl Shard {
                     None => log.locate(self.state.space, follower.next, APPEND_BYTES),
                 };
                 let bytes = wanted.iter().map(|(_, location)| u64::from(location.length)).sum();
+                link.inspect(|link| link.count_fed(bytes));
                 heard.pace = CatchUpPace::after_reading(bytes, log.total_bytes(), cx.now);
                 // An entry may not be durable yet where it now lies, as when it has been carried forward.
                 let newest = wanted.iter().map(|(_, location)| location.address).max();

@@ -132,6 +132,10 @@ impl World {
                     let delay = self.node(id).lookup_delay;
                     self.disk_later(id, delay, event)
                 }
+                DiskEvent::Read(Job::List(..)) => {
+                    let delay = self.node(id).sweep_delay;
+                    self.disk_later(id, delay, event)
+                }
                 _ => self.disk_later(id, Duration::ZERO, event),
             }
         }
@@ -159,7 +163,17 @@ impl World {
         let (work, result) = match event {
             DiskEvent::Report(work, done) => {
                 process.storage.is_writing &= !matches!(work, Work::Checkpoint | Work::Import);
+                let pause = process.storage.writer.pause();
+                if work == Work::Sync && !pause.is_zero() {
+                    process.storage.is_pausing = true;
+                    let paused = Event::Disk(id, process.id, DiskEvent::Paused);
+                    self.later(pause, paused);
+                }
                 return done.into_iter().for_each(|done| self.report(id, done));
+            }
+            DiskEvent::Paused => {
+                process.storage.is_pausing = false;
+                return self.start_disk_work(id, Vec::new());
             }
             DiskEvent::Sync => (Work::Sync, self.sync(id, &mut done)),
             DiskEvent::Read(job) => (Work::Read, store.run(job, &mut done)),

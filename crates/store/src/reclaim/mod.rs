@@ -222,7 +222,7 @@ impl Reclaimer {
         if is_wanted && parts.leftovers.release(&parts.spares, |_| false)? {
             return self.watch_room(parts, gauge, wanted);
         }
-        let nearly_full = gauge.judge_fullness(free, threshold);
+        let nearly_full = gauge.judge_fullness(free, threshold, parts);
         if nearly_full {
             parts.backup_pin.give_up_room(parts);
         }
