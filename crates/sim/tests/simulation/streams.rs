@@ -215,25 +215,6 @@ fn a_channel_whose_lease_lapses_is_lent_although_nobody_makes_a_call() {
     });
 }
 
-#[test]
-fn a_waiting_follow_keeps_a_lease_only_until_it_is_answered() {
-    play(|world, [holder, member], first| {
-        let lease =
-            world.call(holder, &feed(), Some(&GROUP.into()), |feed| Operation::Lease(feed, seconds(2)));
-        let Ok(Reply::Leased(held)) = world.outcome(lease) else { panic!("a lease is refused") };
-        let waiting = Follow { round: held.round, ..after(first, 30_000, false) };
-        let waiting = follow_for(world, holder, Token(held.token), waiting);
-        let worker = world.join_pool(member, Terms::new("feeds", GROUP));
-        world.run_for(seconds(10));
-        sent(world, member);
-        assert_eq!(followed(world.outcome(waiting)).messages.len(), 1);
-        world.run_for(seconds(2));
-        assert_eq!(world.worker(worker).loans, []);
-        world.run_until("it is lent", seconds(2), |world| !world.worker(worker).loans.is_empty());
-        world.leave_pool(worker);
-    });
-}
-
 fn unborn() -> Subject {
     Subject::new("feeds", "unborn")
 }

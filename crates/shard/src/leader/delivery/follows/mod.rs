@@ -42,11 +42,6 @@ const DUE_PER_TICK: usize = 512;
 /// On one channel, for each group. A lease needs one, and the rest is room for those that nobody awaits any more.
 const MAX_PARKED_FOR_LEASES: usize = 256;
 
-/// A lease is renewed in steps while a follow waits, each so long before less than its span would be left.
-const RENEWAL_MARGIN: Duration = Duration::from_millis(500);
-/// Steps cost entries that nobody is charged for. Beyond so many follows of leases, a shard renews each once for its whole wait.
-const MAX_RENEWED_IN_STEPS: usize = 1_024;
-
 /// A follow that goes on shares its connection's turns with holds, so it reads little more than they do.
 const TURN_BYTES: u32 = 256 << 10;
 
@@ -62,7 +57,6 @@ struct Follow {
     deadline: Instant,
     /// When it last went behind the log. Whenever it is looked at again, all that was acknowledged by then is applied.
     current_at: Option<Instant>,
-    /// Since it last was parked.
     renewals: u8,
     /// There was no room to renew the channel's ttl, so the follow is refused if the channel turns out to have one.
     is_touch_skipped: bool,
@@ -86,8 +80,6 @@ pub struct Follows {
     all: BTreeMap<FollowId, Follow>,
     /// The follows that came with a window, by their calls' numbers.
     standing: BTreeMap<(ConnectionId, u64), FollowId>,
-    /// How many are for leases.
-    of_leases: usize,
     last_number: u32,
     parking: Parking,
 }
@@ -151,7 +143,6 @@ impl Follows {
         };
         cx.local.clients.count_pinned(reply_to.pinner(), follow.charged as isize);
         self.all.insert(id, follow);
-        self.of_leases += usize::from(lease.is_some());
         if asked.window != 0 {
             self.standing.insert((reply_to.connection, reply_to.number), id);
         }
@@ -210,14 +201,11 @@ impl Follows {
                 cx,
             );
         }
-        let mut wakes_at = deadline;
         if let Some(cursor) = view.cursor
             && let Some(lease) = cursor.lease()
+            && self.renew_lease(id, &cursor, lease, if waits { deadline } else { now }, cx)
         {
-            match self.keep_lease(id, &cursor, lease, if waits { deadline } else { now }, cx) {
-                Some(until) => wakes_at = until,
-                None => return self.go_behind_log(id, cx),
-            }
+            return self.go_behind_log(id, cx);
         }
         let opens_at = if let Next::Paused(time) = view.next { Some(time) } else { record.abandons_at() };
         let messages = match view.next {
@@ -226,12 +214,7 @@ impl Follows {
                 return self.go_behind_log(id, cx);
             }
             _ if waits && now < deadline => {
-                self.follow_mut(id).renewals = 0;
-                return self.park(
-                    id,
-                    Spot { slot, concern: view.concern(), deadline: wakes_at, opens_at },
-                    cx,
-                );
+                return self.park(id, Spot { slot, concern: view.concern(), deadline, opens_at }, cx);
             }
             _ if waits && current_at < Some(deadline) => return self.go_behind_log(id, cx),
             Next::Messages if view.cursor.is_some() && !cx.has_lease() => {
@@ -325,26 +308,21 @@ impl Follows {
         cx.wait(Query::Follow { reply_to, slot, id });
     }
 
-    /// Sees to it that the lease lasts for its span after an answer at any time up to `moment`. Gives when it must be looked at again,
-    /// or nothing if a renewal has been proposed. No renewal is taken back, so none reaches further than an answer now would need.
-    fn keep_lease(
+    /// Proposes a renewal if the lease would not last for its span after an answer at `moment`, and says so.
+    fn renew_lease(
         &mut self,
         id: FollowId,
         cursor: &Cursor,
         lease: Lease,
         moment: Instant,
         cx: &mut LeaderContext,
-    ) -> Option<Instant> {
-        let (now, wait) = (cx.now, moment.since(cx.now));
-        let mut needed = cx.view.clock.latest(now).max(cx.time()).saturating_add(lease.span.into());
-        let spare = Duration::from_millis(lease.lapses_at.saturating_sub(needed));
-        if spare.as_millis() > wait.as_millis() {
-            return Some(moment);
-        }
-        if self.of_leases > MAX_RENEWED_IN_STEPS || cx.rate_limit.is_in_force() || cx.lacks_headroom() {
-            needed = needed.saturating_add(wait.as_millis() as u64);
-        } else if spare > RENEWAL_MARGIN {
-            return Some(now + (spare - RENEWAL_MARGIN));
+    ) -> bool {
+        let now = cx.now;
+        let latest = cx.view.clock.latest(now).max(cx.time());
+        let ahead = moment.since(now).as_millis() as u64 + u64::from(lease.span);
+        let needed = latest.saturating_add(ahead);
+        if lease.lapses_at > needed {
+            return false;
         }
         // If the log is so slow that the slack is used up on the way, the next has more.
         let follow = self.follow_mut(id);
@@ -353,7 +331,7 @@ impl Follows {
         let key = cx.state.table.key(slot);
         let renewal = Command::Renew(key, cursor.group, cursor.token(), needed.saturating_add(slack));
         cx.proposals.push(renewal, now);
-        None
+        true
     }
 
     fn answer(&mut self, id: FollowId, answer: answer::Kind, cx: &mut LeaderContext) {
@@ -366,7 +344,7 @@ impl Follows {
     }
 
     fn remove(&mut self, id: FollowId, cx: &mut LeaderContext) -> ReplyTo {
-        let (Follows { all, standing, parking, of_leases, .. }, table) = (self, &mut cx.state.table);
+        let (Follows { all, standing, parking, .. }, table) = (self, &mut cx.state.table);
         let follow = all.remove(&id).expect("it has just been looked at");
         if follow.asked.window != 0 {
             standing.remove(&(id.connection, follow.reply_to.number));
@@ -375,7 +353,6 @@ impl Follows {
             parking.leave(id, spot, table, cx.now);
         }
         table.unpin(follow.slot);
-        *of_leases -= usize::from(follow.lease.is_some());
         cx.local.clients.count_follows(id.connection, -1);
         cx.local.clients.count_pinned(follow.reply_to.pinner(), -(follow.charged as isize));
         follow.reply_to
