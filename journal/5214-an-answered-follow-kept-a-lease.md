@@ -1,12 +1,7 @@
-# An answered follow kept a dead holder's lease
+# An answered follow keeps a dead holder's lease, and renewing in steps is worse
 
-**Found by** an independent test ([4519](4519-four-bugs-that-stay-open.md)). A lease of 2 s lapsed after 33 s.
+**The bug** ([4519](4519-four-bugs-that-stay-open.md)) stays open. A follow renews its lease for its whole wait, and no command shortens a lease, so one of 2 s lapsed after 33 s.
 
-**Cause.** A follow renewed its lease for its whole wait, and no command shortens a lease.
+**Tried and taken back.** With renewals in steps while the follow waited, that lease lapsed after 3.2 s. But an independent test, `a-lease-lapses-while-its-follow-waits`, made one round of syncs take 4 s, and all 12 live holders lost their leases. That breaks a promise, where the bug only delays a loan.
 
-**Fix.** It renews in steps while it waits. In the case the lease now lapses after 3.2 s. A command that takes a renewal back would have needed a new format.
-
-**Cost.** A waiting follow takes an entry in each quarter of its span plus half a second. It no longer carries a lease through an outage that is longer than its span, as the manual has always said.
-With over 1,024 follows of leases in a shard, or on full disks, a follow still renews once for its whole wait. Steps are charged to nobody, and a crowd's would make others' late.
-
-**Test.** `a_waiting_follow_keeps_a_lease_only_until_it_is_answered`.
+**What would fix it** is a command that takes a renewal back, which needs a new format.

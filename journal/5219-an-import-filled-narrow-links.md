@@ -4,7 +4,8 @@
 
 **Cause.** A node accepts 64 MiB that are not applied, which is over 5 s of a link of 100 Mbit/s. Heartbeats and confirmations wait behind that.
 
-**Fix.** Every 20 ms the node compares what waits on each link with what the other machine has acknowledged. While a shard needs a link whose queue takes over 0.2 s, it refuses the sends of sessions that have over 32 KiB on their way.
+**Fix.** Every 20 ms the node compares what waits on each link with what the other machine has acknowledged. While a shard needs a link whose queue takes over 0.2 s, it refuses the sends of sessions that have over 32 KiB on their way, or 128 KiB in a single call.
+Without that exception, a light subject lost a third of its prompts of 40 KB (`small-sends-on-a-narrow-link-shut-out-large-ones`). It still loses larger ones, since sessions are judged and not subjects.
 
 | At 12 MiB/s, on a busy machine | A bystander's failed sends, of 500 | Leaders that stepped down |
 |---|---|---|

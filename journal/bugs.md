@@ -1026,7 +1026,7 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [5211](5211-reads-shared-four-slots.md) A small read waited behind its client's replays, and replays waited until their deadlines.
 - [5212](5212-a-fast-channel-bore-a-mild-overload.md) A fast channel bore a mild overload, and nothing was refused.
 - [5213](5213-a-small-disk-stayed-full.md) A small disk stayed full after a deletion.
-- [5214](5214-an-answered-follow-kept-a-lease.md) An answered follow kept a dead holder's lease.
+- [5214](5214-an-answered-follow-kept-a-lease.md) An answered follow keeps a dead holder's lease, and renewing in steps is worse.
 - [5215](5215-a-repeat-was-charged-while-its-record-loaded.md) A repeat was charged while its record was being loaded.
 - [5216](5216-a-hold-without-memory-was-never-lent.md) A channel whose hold had not fitted in memory was never lent.
 - [5217](5217-a-restart-forgot-stored-bytes.md) A restart forgot stored bytes.
@@ -1034,6 +1034,7 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [5219](5219-an-import-filled-narrow-links.md) An import filled narrow links, and leaders stepped down.
 - [5220](5220-random-mixes-at-the-limits.md) Random mixes of calls at their limits.
 - [5221](5221-catching-up-filled-a-narrow-link.md) Catching up filled a narrow link, and the only leader stepped down.
+- [5222](5222-three-faults-of-waiting.md) Three faults of the waiting room and of refusing reads.
 - [5200](5200-a-read-began-early-while-half-were-unheard.md) A read since a time began early while half of the members were unheard.
 - [5204](5204-a-log-only-replica-was-never-probed.md) A log-only replica was never sent another entry after it and its leader had restarted.
 - [5205](5205-steal-stopped-a-rolling-upgrade.md) Steal on one node kept `cluster wait` from ending.

@@ -40,6 +40,8 @@ const SPARE_BYTES: usize = 2 << 20;
 /// It keeps this much while it feeds a follower that lacks no more. Otherwise further entries would have left memory by the
 /// end of each read, and the follower would never rejoin the stream.
 pub const JOINING_BYTES: u64 = 2 * SPARE_BYTES as u64;
+/// And this much for one that is absent. All shards send it at once when that returns, however narrow the link.
+const ABSENT_BYTES: usize = 128 << 10;
 /// How much a thrifty leader keeps from a follower. This much fits in one append, and is far below [`SPARE_BYTES`],
 /// so the follower never depends on a read from the leader's disk.
 const MAX_DEFERRED_BYTES: usize = 64 << 10;
@@ -560,7 +562,7 @@ impl Consensus {
         let spare_bytes = match laggard {
             Laggard::Joining => JOINING_BYTES as usize,
             Laggard::Streaming => SPARE_BYTES,
-            Laggard::Absent => MAX_DEFERRED_BYTES,
+            Laggard::Absent => ABSENT_BYTES,
         };
         self.log_mut().drop_data(wanted_after.unwrap_or(index), may_go, spare_bytes);
     }

@@ -4,6 +4,7 @@
 //! [refuses heavy senders](crate::leader) while it has no majority without such links. And it feeds followers that lag only as much
 //! as keeps the queue short.
 
+use std::collections::VecDeque;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
@@ -42,28 +43,38 @@ pub struct LinkQueue {
     /// What all workers have read back since the last sample.
     fed: AtomicU64,
     fed_until: Instant,
+    /// What was read back and still waits: how much will have been acknowledged when each part has gone, and its bytes.
+    feeding: VecDeque<(u64, u64)>,
 }
 
 impl LinkQueue {
     /// Call about once a tick. `sample` may give nothing for a socket that has taken everything, unless it is given `true`.
     pub fn observe(&mut self, sample: impl FnOnce(bool) -> Option<QueueSample>, now: Instant) {
-        if std::mem::take(self.fed.get_mut()) != 0 {
+        let fed = std::mem::take(self.fed.get_mut());
+        if fed != 0 {
             self.fed_until = now + PACE_MEMORY;
         }
         let sample = sample(now < self.fed_until);
-        self.limit_feeding(sample, now);
+        self.limit_feeding(sample, fed, now);
         self.judge_congestion(sample.filter(|it| it.is_full), now);
     }
 
-    fn limit_feeding(&mut self, sample: Option<QueueSample>, now: Instant) {
+    /// Only what was read back counts against the limit, or live traffic could leave nothing for it.
+    fn limit_feeding(&mut self, sample: Option<QueueSample>, fed: u64, now: Instant) {
         let last = std::mem::replace(&mut self.last, sample.map(|it| (now, it.acknowledged)));
         let Some(QueueSample { unsent, acknowledged, .. }) = sample else {
+            self.feeding.clear();
             return self.feed_limit = (now >= self.fed_until).then_some(LEAST_FEED_BYTES);
         };
         let in_time = last.filter(|&(at, _)| at < now).map_or(0.0, |(at, before)| {
             acknowledged.saturating_sub(before) as f64 * LONG_WAIT.div_duration_f64(now.since(at))
         });
-        self.feed_limit = Some((in_time as u64).max(LEAST_FEED_BYTES).saturating_sub(unsent));
+        let end = acknowledged + unsent;
+        self.feeding.extend((fed != 0).then_some((end, fed)));
+        // A new connection counts from 0.
+        self.feeding.retain(|&(gone_at, _)| acknowledged < gone_at && gone_at <= end + LEAST_FEED_BYTES);
+        let waiting = self.feeding.iter().map(|&(gone_at, bytes)| bytes.min(gone_at - acknowledged));
+        self.feed_limit = Some((in_time as u64).max(LEAST_FEED_BYTES).saturating_sub(waiting.sum()));
     }
 
     /// Whether more entries may be read back for a follower behind this link.
@@ -141,6 +152,20 @@ mod tests {
         let ((narrow, waited), (wide, _)) = (feed(150_000), feed(30_000_000));
         assert!(narrow == 40 * 150_000 && waited < 2_000_000, "{narrow} bytes went, and {waited} waited");
         assert!(wide > 36 * 30_000_000);
+    }
+
+    #[test]
+    fn live_traffic_leaves_feeding_a_share() {
+        let (mut queue, mut fed) = (LinkQueue::default(), 0);
+        for tick in 1..=80 {
+            let sample = QueueSample { unsent: 6_000_000, acknowledged: tick * 300_000, is_full: true };
+            queue.observe(|_| Some(sample), Instant::from_millis(25 * tick));
+            while queue.may_feed() {
+                queue.count_fed(1 << 19);
+                fed += 1 << 19;
+            }
+        }
+        assert!((6_000_000..14_000_000).contains(&fed), "{fed} of 24 MB");
     }
 
     #[test]

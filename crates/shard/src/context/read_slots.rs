@@ -11,6 +11,8 @@ use super::{Deadline, Turn};
 
 /// No read is refused for the length of its queue before reads have waited for so long without a break.
 const EVIDENCE: Duration = Duration::from_secs(2);
+/// No gap between the ends of two reads counts for more, since one pause says little of the pace after it.
+const LONGEST_GAP: Duration = Duration::from_millis(250);
 /// How often the reads that wait are looked through.
 const REVIEW_PERIOD: Duration = Duration::from_millis(500);
 
@@ -63,8 +65,9 @@ pub enum Claim {
 /// How fast reads have ended since others began to wait for their slots.
 #[derive(Clone, Copy)]
 struct Backlog {
-    since: Instant,
+    span: Duration,
     ended: u32,
+    last_end: Instant,
     reviewed_at: Instant,
 }
 
@@ -79,10 +82,8 @@ pub(super) struct Slots {
 impl Backlog {
     /// Whether a read with so many ahead of it would get its slot only after its deadline.
     fn is_too_late(self, ahead: usize, deadline: Deadline, now: Instant) -> bool {
-        let span = now.since(self.since);
-        span >= EVIDENCE
-            && self.ended != 0
-            && deadline.is_within(span.mul_f64(ahead as f64 / f64::from(self.ended)), now)
+        self.span >= EVIDENCE
+            && deadline.is_within(self.span.mul_f64(ahead as f64 / f64::from(self.ended)), now)
     }
 }
 
@@ -90,7 +91,7 @@ impl Slots {
     /// For a read that has found no free slot, and must begin by `deadline`.
     pub fn wait(&mut self, shard: ShardId, turn: Turn, deadline: Deadline, now: Instant) -> Claim {
         if self.waiting.is_empty() {
-            self.backlog = Some(Backlog { since: now, ended: 0, reviewed_at: now });
+            self.backlog = Some(Backlog { span: Duration::ZERO, ended: 0, last_end: now, reviewed_at: now });
         } else if self
             .backlog
             .is_some_and(|it| it.is_too_late(self.waiting.len() + self.taken as usize, deadline, now))
@@ -105,13 +106,13 @@ impl Slots {
     pub fn note_end(&mut self, ready: &mut VecDeque<(ShardId, Turn)>, now: Instant) {
         let Some(backlog) = self.backlog.as_mut().filter(|_| !self.waiting.is_empty()) else { return };
         backlog.ended += 1;
+        backlog.span += now.since(std::mem::replace(&mut backlog.last_end, now)).min(LONGEST_GAP);
         if now < backlog.reviewed_at + REVIEW_PERIOD {
             return;
         }
         backlog.reviewed_at = now;
-        let span = now.since(backlog.since);
-        if span >= 2 * EVIDENCE && backlog.ended > 1 {
-            (backlog.since, backlog.ended) = (backlog.since + span / 2, backlog.ended.div_ceil(2));
+        if backlog.span >= 2 * EVIDENCE {
+            (backlog.span, backlog.ended) = (backlog.span / 2, backlog.ended.div_ceil(2));
         }
         // The disk may yet get faster, so a read that waits already keeps its place unless twice the pace would not do.
         let mut ahead = 0;
@@ -150,6 +151,14 @@ mod tests {
         assert_eq!(serve(&mut slots, 2_000), 0);
         let claims = [7_000, 9_000, 0].map(|timeout| wait(&mut slots, 2_000, timeout));
         assert_eq!(claims, [Claim::TooLate, Claim::Waits, Claim::Waits]);
+    }
+
+    #[test]
+    fn one_pause_refuses_no_read() {
+        let (mut slots, mut ready) = (Slots::default(), VecDeque::new());
+        assert!((0..300).all(|_| wait(&mut slots, 0, 10_000) == Claim::Waits));
+        slots.note_end(&mut ready, Instant::from_millis(2_200));
+        assert_eq!((ready.len(), wait(&mut slots, 2_200, 10_000)), (0, Claim::Waits));
     }
 
     #[test]

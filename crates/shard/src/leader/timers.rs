@@ -156,7 +156,7 @@ impl Leading<'_> {
                 }
             }
             Timer::DeferredCalls => self.take_deferred(),
-            Timer::WaitingRoom => self.serve_waiting_room(),
+            Timer::WaitingRoom => self.tick_waiting_room(),
             Timer::HeldBack => self.retry_held_back(),
             Timer::Resumptions => parts.holds.wake_due(cx),
             Timer::Follows => parts.follows.tick(cx),

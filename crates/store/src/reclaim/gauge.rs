@@ -41,7 +41,7 @@ impl Gauge {
         let margin = || {
             let stored = segment_bytes(parts) + parts.ledger.view().index.bytes();
             let storable = free.saturating_add(stored).saturating_sub(threshold);
-            (storable / RELIEF_DIVISOR).clamp(threshold / 16, threshold / 4)
+            (storable / RELIEF_DIVISOR).clamp(threshold / 6, threshold / 4)
         };
         let mut nearly_full = self.nearly_full.lock();
         // The disk may have been nearly full before this start, and a restart must not end that.

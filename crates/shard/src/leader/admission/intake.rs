@@ -25,6 +25,8 @@ const PRODUCER_BYTES: u64 = 32;
 const UPLOAD_BYTES: u64 = 128;
 /// What one session may have on its way through a shard's log while the links are congested.
 const CONGESTED_BYTES: usize = 32 << 10;
+/// The same for a session that has only one call on its way.
+const CONGESTED_BYTES_ALONE: usize = 128 << 10;
 /// Room for the two largest records of two trims.
 const MAX_TRIM_HEADROOM: u64 = 4 << 20;
 
@@ -110,7 +112,8 @@ pub fn check_intake(cx: &mut LeaderContext) -> Result<(), Error> {
 /// Whether a send of so many bytes must leave congested links to others. Its session has `unapplied` calls on their way.
 #[inline]
 pub fn is_too_heavy(bytes: usize, unapplied: usize, cx: &LeaderContext) -> bool {
-    cx.view.peers.has_congestion && bytes * (unapplied + 1) > CONGESTED_BYTES && needs_congested_link(cx)
+    let allowed = if unapplied == 0 { CONGESTED_BYTES_ALONE } else { CONGESTED_BYTES };
+    cx.view.peers.has_congestion && bytes * (unapplied + 1) > allowed && needs_congested_link(cx)
 }
 
 /// Whether a follower's link is congested, and the shard has no majority without narrow ones. So one follower that is slow or catching

@@ -134,6 +134,16 @@ impl Leading<'_> {
         }
     }
 
+    /// Call in each tick while calls wait. A holder whose return may be among them must not pass for gone.
+    pub(in crate::leader) fn tick_waiting_room(&mut self) {
+        for connection in self.parts.waiting_room.holders() {
+            if let Some((session, _)) = self.parts.bindings.of(connection) {
+                self.parts.bindings.note_seen(session, self.cx.now);
+            }
+        }
+        self.serve_waiting_room();
+    }
+
     /// Lets the lines take turns until none can go on. Those that have not moved keep their places at the front.
     pub(in crate::leader) fn serve_waiting_room(&mut self) {
         if self.must_defer_calls() {

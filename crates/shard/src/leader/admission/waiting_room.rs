@@ -93,15 +93,24 @@ impl WaitingRoom {
         !self.is_empty() && self.lines.contains_key(&LineId::Connection(connection))
     }
 
-    /// Whether a call must wait behind its connection's earlier ones. A hold's return or extension has little time, and depends
-    /// only on the calls of that hold.
+    /// Whether a call must wait behind its connection's earlier ones. A hold's return or extension, or a lease's follow, has little
+    /// time, and depends only on the calls of that hold.
     #[inline]
     pub fn holds_up(&self, connection: ConnectionId, call: &Call) -> bool {
         let holds_up = |line: &Line| match call.kind {
             Some(call::Kind::Reattach(_) | call::Kind::Extend(_)) => line.tokens.contains_key(&call.token),
+            Some(call::Kind::Follow(_)) if call.token != 0 => line.tokens.contains_key(&call.token),
             _ => true,
         };
         !self.is_empty() && self.lines.get(&LineId::Connection(connection)).is_some_and(holds_up)
+    }
+
+    /// The connections that have calls of their holds here.
+    pub fn holders(&self) -> impl Iterator<Item = ConnectionId> {
+        self.lines.iter().filter_map(|(id, line)| match id {
+            LineId::Connection(connection) if !line.tokens.is_empty() => Some(*connection),
+            _ => None,
+        })
     }
 
     /// Whether a line that is not short would take longer than `span`, by the pace of a backlog that has lasted.
