@@ -1,4 +1,4 @@
-"""A server polls its leases of 3 s twice a second, and meanwhile attaches to many dormant channels on a disk whose reads take 2 ms.
+"""A server polls its leases of 3 s twice a second, and meanwhile attaches to many dormant channels on a disk whose reads take 10 ms.
 
 Its calls come in time, so the leases must last. With CONTROL=1 another client makes the attaches.
 """
