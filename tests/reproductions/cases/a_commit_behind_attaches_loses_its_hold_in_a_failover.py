@@ -55,15 +55,28 @@ async def main() -> None:
     require(not lent, "A channel was lent before the fault.")
     slow.set(10_000)
     began, attaches = time.monotonic(), [server.attach(name(it)) for it in range(BURST)]
-    commits = [] if os.environ.get("CONTROL") else [hold.commit(it) for hold, it in zip(holds, messages, strict=True)]
+    commits = (
+        []
+        if os.environ.get("CONTROL")
+        else [hold.commit(it) for hold, it in zip(holds, messages, strict=True)]
+    )
     await asyncio.sleep(float(os.environ.get("DELAY", 0.5)))
     cluster.kill(server.locate(name(0)).leader)
-    outcome = lambda results: dict(collections.Counter(it.code.name if isinstance(it, Exception) else "ok" for it in results))  # noqa: E731
-    say("The attaches:", outcome(await asyncio.gather(*attaches, return_exceptions=True)), f"after {time.monotonic() - began:.1f} s.")
+    outcome = lambda results: dict(
+        collections.Counter(it.code.name if isinstance(it, Exception) else "ok" for it in results)
+    )
+    say(
+        "The attaches:",
+        outcome(await asyncio.gather(*attaches, return_exceptions=True)),
+        f"after {time.monotonic() - began:.1f} s.",
+    )
     committed = outcome(await asyncio.gather(*commits, return_exceptions=True))
     await asyncio.sleep(1)
     working.cancel()
-    judge(not lent, f"The pool's other worker was given {[text for _, text in lent]}. The holder's commits ended as {committed}.")
+    judge(
+        not lent,
+        f"The pool's other worker was given {[text for _, text in lent]}. The holder's commits ended as {committed}.",
+    )
 
 
 asyncio.run(main())

@@ -41,7 +41,10 @@ async def main() -> None:
     results = await asyncio.gather(*reads, return_exceptions=True)
     say(*{repr(it) for it in results if isinstance(it, Exception)})
     outcomes = collections.Counter(it.code.name if isinstance(it, Exception) else "ok" for it in results)
-    judge(outcomes["ok"] == READS, f"The reads ended as {dict(outcomes)} within {time.monotonic() - began:.1f} s.")
+    judge(
+        outcomes["ok"] == READS,
+        f"The reads ended as {dict(outcomes)} within {time.monotonic() - began:.1f} s.",
+    )
 
 
 asyncio.run(main())

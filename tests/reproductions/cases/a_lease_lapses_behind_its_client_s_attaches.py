@@ -51,11 +51,16 @@ async def main() -> None:
     await asyncio.sleep(2)
     slow.set(int(os.environ.get("READ_MICROS", 10_000)))
     began, attacher = time.monotonic(), other if os.environ.get("CONTROL") else server
-    results = await asyncio.gather(*[attacher.attach(name(it)) for it in range(BURST)], return_exceptions=True)
+    results = await asyncio.gather(
+        *[attacher.attach(name(it)) for it in range(BURST)], return_exceptions=True
+    )
     outcomes = collections.Counter(it.code.name if isinstance(it, Exception) else "ok" for it in results)
     say(f"The attaches ended as {dict(outcomes)} after {time.monotonic() - began:.1f} s.")
     await asyncio.sleep(2)
-    judge(not lost, f"{len(lost)} of {len(polls)} leases were lost: {set(lost)}. The slowest follow took {longest[0]:.1f} s.")
+    judge(
+        not lost,
+        f"{len(lost)} of {len(polls)} leases were lost: {set(lost)}. The slowest follow took {longest[0]:.1f} s.",
+    )
 
 
 asyncio.run(main())

@@ -6,14 +6,18 @@ FAULT is `syncs` (one sync of every disk takes 4 s), `pause` (of all nodes), `ki
 import asyncio
 import os
 import signal
-import time
 
 from cluster import Cluster, Knob, shim
-from verdict import judge, say
+from verdict import judge
 
 import runnel
 
-FAULT, SPAN, STILL, syncs = os.environ.get("FAULT", "syncs"), float(os.environ.get("SPAN", 2)), float(os.environ.get("STILL", 4)), Knob()
+FAULT, SPAN, STILL, syncs = (
+    os.environ.get("FAULT", "syncs"),
+    float(os.environ.get("SPAN", 2)),
+    float(os.environ.get("STILL", 4)),
+    Knob(),
+)
 cluster = Cluster(int(os.environ.get("NODES", 3)), shards=3, env=lambda node: shim(SHIM_SYNC=syncs))
 
 

@@ -51,13 +51,18 @@ async def main() -> None:
     tasks = [asyncio.ensure_future(keep_sending(importers[it % len(importers)])) for it in range(TASKS)]
     waiting = set(names.values())
     while waiting and time.monotonic() < began + 50:
-        results = await asyncio.gather(*[client.send(it, "probe", timeout=3) for it in waiting], return_exceptions=True)
+        results = await asyncio.gather(
+            *[client.send(it, "probe", timeout=3) for it in waiting], return_exceptions=True
+        )
         waiting = {name for name, it in zip(waiting, results, strict=True) if isinstance(it, Exception)}
         say(f"{len(waiting)} shards do not serve. The import: {dict(imported)}")
     took = time.monotonic() - began
     [it.cancel() for it in tasks]
     downs = cluster.log(1, 100_000).count("a majority is out of reach")
-    judge(not waiting, f"After {took:.0f} s, {len(waiting)} of {len(names)} other shards do not serve. The leader stepped down {downs} times.")
+    judge(
+        not waiting,
+        f"After {took:.0f} s, {len(waiting)} of {len(names)} other shards do not serve. The leader stepped down {downs} times.",
+    )
 
 
 asyncio.run(main())

@@ -16,7 +16,9 @@ import time
 import runnel
 
 SECONDS, IMPORTERS = 22, 2
-CLIENTS, TASKS, BYTES = (int(os.environ.get(name, usual)) for name, usual in (("CLIENTS", 16), ("TASKS", 70), ("BYTES", 8_000)))
+CLIENTS, TASKS, BYTES = (
+    int(os.environ.get(name, usual)) for name, usual in (("CLIENTS", 16), ("TASKS", 70), ("BYTES", 8_000))
+)
 PROMPT = 20_000 if os.environ.get("CONTROL") else int(os.environ.get("PROMPT", 40_000))
 logging.disable(logging.WARNING)
 outcomes, waits = collections.Counter(), []
@@ -42,7 +44,9 @@ async def bulk() -> None:
             await send(client, f"import{name}-{(number := number + 1) % 4}", body)
 
     clients = [runnel.Client() for _ in range(CLIENTS)]
-    await asyncio.gather(*(keep_sending(it, f"{index}-{task}") for index, it in enumerate(clients) for task in range(TASKS)))
+    await asyncio.gather(
+        *(keep_sending(it, f"{index}-{task}") for index, it in enumerate(clients) for task in range(TASKS))
+    )
 
 
 async def chat() -> None:
@@ -55,7 +59,10 @@ async def chat() -> None:
 
 if len(sys.argv) > 1:
     asyncio.run(globals()[sys.argv[1]]())
-    print(f"{sys.argv[1]}: median {sorted(waits)[len(waits) // 2]:.2f} s, slowest {max(waits):.2f} s", file=sys.stderr)
+    print(
+        f"{sys.argv[1]}: median {sorted(waits)[len(waits) // 2]:.2f} s, slowest {max(waits):.2f} s",
+        file=sys.stderr,
+    )
     print(json.dumps(outcomes))
     sys.exit()
 
