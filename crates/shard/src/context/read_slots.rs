@@ -11,8 +11,8 @@ use super::{Deadline, Turn};
 
 /// No read is refused for the length of its queue before reads have waited for so long without a break.
 const EVIDENCE: Duration = Duration::from_secs(2);
-/// No gap between the ends of two reads counts for more, since one pause says little of the pace after it.
-const LONGEST_GAP: Duration = Duration::from_millis(250);
+/// A gap between the ends of two reads counts for no more than this or an earlier one, since one pause says little of the pace.
+const USUAL_GAP: Duration = Duration::from_millis(250);
 /// How often the reads that wait are looked through.
 const REVIEW_PERIOD: Duration = Duration::from_millis(500);
 
@@ -68,6 +68,7 @@ struct Backlog {
     span: Duration,
     ended: u32,
     last_end: Instant,
+    longest_gap: Duration,
     reviewed_at: Instant,
 }
 
@@ -91,7 +92,13 @@ impl Slots {
     /// For a read that has found no free slot, and must begin by `deadline`.
     pub fn wait(&mut self, shard: ShardId, turn: Turn, deadline: Deadline, now: Instant) -> Claim {
         if self.waiting.is_empty() {
-            self.backlog = Some(Backlog { span: Duration::ZERO, ended: 0, last_end: now, reviewed_at: now });
+            self.backlog = Some(Backlog {
+                span: Duration::ZERO,
+                ended: 0,
+                last_end: now,
+                longest_gap: USUAL_GAP,
+                reviewed_at: now,
+            });
         } else if self
             .backlog
             .is_some_and(|it| it.is_too_late(self.waiting.len() + self.taken as usize, deadline, now))
@@ -106,7 +113,9 @@ impl Slots {
     pub fn note_end(&mut self, ready: &mut VecDeque<(ShardId, Turn)>, now: Instant) {
         let Some(backlog) = self.backlog.as_mut().filter(|_| !self.waiting.is_empty()) else { return };
         backlog.ended += 1;
-        backlog.span += now.since(std::mem::replace(&mut backlog.last_end, now)).min(LONGEST_GAP);
+        let gap = now.since(std::mem::replace(&mut backlog.last_end, now));
+        backlog.span += gap.min(backlog.longest_gap);
+        backlog.longest_gap = backlog.longest_gap.max(gap);
         if now < backlog.reviewed_at + REVIEW_PERIOD {
             return;
         }
