@@ -1026,7 +1026,7 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [5211](5211-reads-shared-four-slots.md) A small read waited behind its client's replays, and replays waited until their deadlines.
 - [5212](5212-a-fast-channel-bore-a-mild-overload.md) A fast channel bore a mild overload, and nothing was refused.
 - [5213](5213-a-small-disk-stayed-full.md) A small disk stayed full after a deletion.
-- [5214](5214-an-answered-follow-kept-a-lease.md) An answered follow kept a dead holder's lease.
+- [5214](5214-an-answered-follow-kept-a-lease.md) An answered follow keeps a dead holder's lease, and renewing in steps is worse.
 - [5215](5215-a-repeat-was-charged-while-its-record-loaded.md) A repeat was charged while its record was being loaded.
 - [5216](5216-a-hold-without-memory-was-never-lent.md) A channel whose hold had not fitted in memory was never lent.
 - [5217](5217-a-restart-forgot-stored-bytes.md) A restart forgot stored bytes.
@@ -1034,6 +1034,7 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [5219](5219-an-import-filled-narrow-links.md) An import filled narrow links, and leaders stepped down.
 - [5220](5220-random-mixes-at-the-limits.md) Random mixes of calls at their limits.
 - [5221](5221-catching-up-filled-a-narrow-link.md) Catching up filled a narrow link, and the only leader stepped down.
+- [5222](5222-three-faults-of-waiting.md) Three faults of the waiting room and of refusing reads.
 - [5200](5200-a-read-began-early-while-half-were-unheard.md) A read since a time began early while half of the members were unheard.
 - [5204](5204-a-log-only-replica-was-never-probed.md) A log-only replica was never sent another entry after it and its leader had restarted.
 - [5205](5205-steal-stopped-a-rolling-upgrade.md) Steal on one node kept `cluster wait` from ending.
@@ -1048,15 +1049,25 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [5368](5368-a-pydantic-history-lost-its-own-requests.md) A Pydantic AI agent's later runs lost what its history had in its requests.
 - [5369](5369-a-pydantic-tool-ran-before-its-call-was-shown.md) A Pydantic AI tool could run before the answer had its call.
 - [5370](5370-a-stop-hid-an-output-function.md) A stop hid a Pydantic AI output function's call.
+- [5371](5371-an-outage-passed-for-a-stalled-model.md) An outage passed for a stalled model.
+- [5372](5372-an-approval-released-a-blocked-result.md) An approval let a result that a guardrail blocked into later prompts.
+- [5373](5373-a-call-s-list-became-an-empty-object.md) Later prompts had an empty object for a call's list or string.
+- [5375](5375-a-held-response-passed-its-stream-filter.md) A response that was held for its judges passed its stream filter.
+- [5374](5374-a-hook-s-call-got-a-new-id.md) A call that a Pydantic AI hook had made got a new id after a kill.
+- [5376](5376-a-takeover-reset-a-run-s-limit.md) A takeover reset a LangChain agent's run_limit.
 - [5311](5311-a-step-ends-by-its-deadline.md) A step that a quota kept out outlasted its deadline.
 - [5313](5313-a-helper-s-sends-blocked-its-caller.md) In TypeScript, a helper's refused sends blocked its caller.
 - [5314](5314-an-overdraft-for-removals.md) A subject far over its token's quota could not delete beside a feed.
 - [5315](5315-two-bugs-beside-earlier-programs.md) An earlier erasure deleted tombstones, and an earlier server drops a dead remover's work.
 - [5316](5316-a-damaged-message-s-turn-had-no-event.md) A damaged message's turn had no event.
 - [5317](5317-older-faults-of-turns-and-clients.md) A stranded outbox, a stale memory, a pipeline's second pipe, and other older faults.
+- [5318](5318-a-stream-is-not-always-one-task.md) A look at a refusal left a hole in a stream that was not one task.
 - [5262](5262-a-folder-s-mark-held-up-erasure.md) A folder's mark held up erasure during an upgrade.
 - [5263](5263-replaced-machines-serve-until-they-are-called.md) Replaced machines serve until they are called.
 - [5264](5264-small-faults-of-the-console.md) Small faults of the console.
 - [5265](5265-two-builds-restored-one-plan-differently.md) Two builds restored one plan differently.
 - [5266](5266-a-failed-erasure-took-a-living-channel.md) A failed erasure took a living channel out of every backup.
+- [5377](5377-an-object-that-had-moved-came-back-as-a-copy.md) An object that had moved in its list came back as a copy.
+- [5380](5380-a-moved-key-dropped-a-later-change.md) A key that had moved in its dict dropped a later change.
 - [5269](5269-a-founder-got-its-share-slowly.md) A founder got its share of 1,500 shards slowly.
+- [5206](5206-two-fresh-seeds-that-stay-open.md) A read begins early beside distant peers, and an emptied node waits beside a cut link. Both are open.

@@ -15,10 +15,12 @@ import pytest
 from conftest import answering, latest
 from langchain.agents import create_agent
 from langchain_core.messages import AIMessage, HumanMessage, RemoveMessage, ToolMessage
+from langchain_core.tools import tool
 from langgraph.func import task
-from langgraph.graph import MessagesState
+from langgraph.graph import START, MessagesState, StateGraph
 from langgraph.graph.message import REMOVE_ALL_MESSAGES
 from langgraph.prebuilt import ToolNode
+from langgraph.pregel.remote import RemoteGraph
 from langgraph.types import interrupt
 from pydantic import BaseModel, PrivateAttr
 from test_langgraph_run import BLOCK, IMAGE, Model, Shop, State, ask, chain, handler_of, reply
@@ -324,5 +326,71 @@ async def test_a_graph_that_ends_at_any_other_result_does_not_show_it(turns: Tur
         """Looks."""
         return "secret"
 
-    async with answering(turns, handler_of(chain(MessagesState, call, ToolNode([look])))):
+    namesake = create_agent(Model(prompts=[]), [tool(look, return_direct=True)])
+    graph = StateGraph(MessagesState).add_sequence([("call", call), ("tools", ToolNode([look]))])
+    graph.add_node("other", namesake).add_node(
+        "remote", RemoteGraph("far", url="http://127.0.0.1:1", api_key="none")
+    )
+    async with answering(turns, handler_of(graph.add_edge(START, "call").compile())):
         assert "secret" not in str(await ask(turns, "hello"))
+
+
+REWRITES = {
+    "a summary in front": (lambda it: [AIMessage("sum"), *it[1:]], ["sum", "re one", "two"]),
+    "a shown summary": (lambda it: [AIMessage("sum"), *it[1:]], ["sum", "re one", "two"]),
+    "new ids": (lambda it: [masked(each, id=None) for each in it], ["one", "re one", "two"]),
+    "only a summary": (lambda it: [AIMessage("sum")], ["one", "re one", "two"]),
+}
+
+
+@pytest.mark.parametrize("how", REWRITES)
+async def test_a_history_that_a_stopped_turn_has_rewritten_is_not_lost(turns: Turns, how: str) -> None:
+    (rewritten, kept), prompts = REWRITES[how], []
+
+    async def rewrite(state: MessagesState) -> Any:
+        if state["messages"][-1].text == "two":
+            if "shown" not in how:
+                await Model(prompts=[]).ainvoke("Sum it up.")
+            return {"messages": [RemoveMessage(REMOVE_ALL_MESSAGES), *rewritten(state["messages"])]}
+
+    async def answer(state: MessagesState) -> Any:
+        prompts.append([it.text for it in state["messages"]])
+        if len(prompts) == 2:
+            await turns.stop("c")
+            await asyncio.Event().wait()
+        return {"messages": [AIMessage(f"re {prompts[-1][-1]}")]}
+
+    async with answering(turns, handler_of(chain(MessagesState, rewrite, answer))):
+        for message, status in [("one", "completed"), ("two", "stopped"), ("three", "completed")]:
+            await ask(turns, message, status)
+    assert prompts[-1] == [*kept, "three"]
+
+
+async def test_what_a_finished_subgraph_has_said_outlasts_a_later_failure(turns: Turns) -> None:
+    def fail(_: Any) -> None:
+        raise KeyError
+
+    paying = chain(MessagesState, lambda _: {"messages": [AIMessage("Paid.")]})
+    async with answering(turns, handler_of(chain(MessagesState, paying, fail))):
+        assert (await ask(turns, "hello", "failed"))["text"] == "Paid."
+
+
+@pytest.mark.parametrize("is_masked", [False, True])
+@pytest.mark.parametrize("is_inside", [False, True])
+async def test_a_document_that_has_failed_a_turn_fails_no_later_one(
+    turns: Turns, is_inside: bool, is_masked: bool
+) -> None:
+    def retrieve(state: MessagesState) -> Any:
+        if "card" in (asked := state["messages"][-1]).text:
+            own = masked(asked, content=f"document {asked.text}") if is_inside else HumanMessage("document")
+            return {"messages": [own, *([masked(asked)] if is_masked else [])]}
+
+    def answer(state: MessagesState) -> None:
+        prompts.append([it.text for it in state["messages"]])
+        assert len(prompts) > 1
+
+    prompts: list[Any] = []
+    async with answering(turns, handler_of(chain(MessagesState, retrieve, answer))):
+        await ask(turns, "card 4111", "failed")
+        await ask(turns, "go on")
+    assert prompts[-1] == ["card ****" if is_masked else "card 4111", "go on"]
