@@ -34,7 +34,7 @@ async def main() -> None:
     first, last = await other.send("chat", "job"), await other.send("chat", "next job")
     if CALL == "lease":
         holder = await worker.lease("chat", 3)
-        keeping = asyncio.ensure_future(keep(holder, last))
+        _keeping = asyncio.ensure_future(keep(holder, last))
     else:
         holder = await anext(worker.join(deadline=3, concurrency=1))
         message = await holder.next()
@@ -43,8 +43,10 @@ async def main() -> None:
     began, read = time.monotonic(), (other if os.environ.get("CONTROL") else worker).read("chat")
     if CALL == "lease":
         call = holder.commit(first, generation=runnel.ANY_GENERATION)
+    elif CALL == "fail":
+        call = holder.fail()
     else:
-        call = holder.fail() if CALL == "fail" else holder.suspend(60, commit=message)
+        call = holder.suspend(60, commit=message)
     [outcome, _] = await asyncio.gather(call, read, return_exceptions=True)
     say(f"The read took {(took := time.monotonic() - began):.1f} s.")
     require(took > 4.5, "The read was not slow.")
