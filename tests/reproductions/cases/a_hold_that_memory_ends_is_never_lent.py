@@ -42,7 +42,10 @@ async def main() -> None:
         agent.abort()
         await asyncio.wait([loan], timeout=20)
     group = (await user.inspect("chat/1")).groups["default"]
-    judge(loan.done(), f"The channel has {group.unread} unread messages and the holder {group.holder!r}. It was lent: {loan.done()}.")
+    judge(
+        loan.done(),
+        f"The channel has {group.unread} unread messages and the holder {group.holder!r}. It was lent: {loan.done()}.",
+    )
 
 
 asyncio.run(main())

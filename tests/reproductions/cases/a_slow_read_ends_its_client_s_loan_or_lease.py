@@ -51,7 +51,10 @@ async def main() -> None:
     say(f"The read took {(took := time.monotonic() - began):.1f} s.")
     require(took > 4.5, "The read was not slow.")
     again = taken.done() and (await taken.result().next()).body
-    judge(not isinstance(outcome, Exception), f"The call ended with {outcome!r}. Another worker was given {again}.")
+    judge(
+        not isinstance(outcome, Exception),
+        f"The call ended with {outcome!r}. Another worker was given {again}.",
+    )
 
 
 asyncio.run(main())

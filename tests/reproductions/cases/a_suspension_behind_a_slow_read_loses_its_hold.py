@@ -38,7 +38,10 @@ async def main() -> None:
     say(f"The read took {(took := time.monotonic() - began):.1f} s.")
     require(took > 4.5, "The read was not slow.")
     [outcome] = await asyncio.gather(call, return_exceptions=True)
-    judge(not loan.done(), f"The pool was lent the channel: {loan.done()}. The holder's call ended with {outcome!r}.")
+    judge(
+        not loan.done(),
+        f"The pool was lent the channel: {loan.done()}. The holder's call ended with {outcome!r}.",
+    )
 
 
 asyncio.run(main())

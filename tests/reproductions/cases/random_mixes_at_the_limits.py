@@ -91,10 +91,15 @@ def play(memory_mib: int) -> None:
         bystander.end(label)
         require(not cluster.down(), "A node has ended.")
         elections, peaks[memory_mib] = terms() - before, peak_mib(cluster)
-        say(f"    {elections} elections. MiB of memory: {cluster.rss_mib()}, and of disk: {cluster.used_mib()}")
+        say(
+            f"    {elections} elections. MiB of memory: {cluster.rss_mib()}, and of disk: {cluster.used_mib()}"
+        )
         if bystander.failed or bystander.worst > 2 or elections or peaks[memory_mib] > memory_mib:
             defects.append(f"{label}: {elections} elections. {bystander.summary}")
-            say("The nodes have logged:", sh(f"grep -hv '^{{' {cluster.root}/log? | sort | tail -8 | cut -c-300"))
+            say(
+                "The nodes have logged:",
+                sh(f"grep -hv '^{{' {cluster.root}/log? | sort | tail -8 | cut -c-300"),
+            )
     cluster.end()
 
 

@@ -150,7 +150,9 @@ def listings(caller: Caller) -> None:
 
 def pools(caller: Caller) -> None:
     """Joins as many pools as a shard has, whose prefixes overlap, and answers no offer."""
-    prefixes = [name(caller.chance.randrange(NAMES[b"chat"]))[: len(PREFIX) + number % 4] for number in range(256)]
+    prefixes = [
+        name(caller.chance.randrange(NAMES[b"chat"]))[: len(PREFIX) + number % 4] for number in range(256)
+    ]
     joins = [pb.Join(member=number + 1, prefix=prefix, room=8) for number, prefix in enumerate(prefixes)]
     caller.ask([pb.Call(shard=shard, topic=b"chat", join=join) for shard in caller.shards for join in joins])
 
