@@ -1,9 +1,11 @@
 # Calls wait outside the log for their lookups
 
+**This was [undone](5207-the-waiting-room-is-undone.md), and its tests and mutants are only in the history.**
+
 **The problem.** Two bugs had one cause. A burst of attaches to dormant channels was in the log before the disk's pace was known ([4533](4533-a-burst-of-lookups-stopped-every-shard.md)).
 Sends to held channels cost only the followers lookups, so nothing bounded those, and a failover waited for them ([4550](4550-a-backlog-lost-its-records.md)). Both were **found by** independent tests.
 
-**The invariant.** The log holds only about as many lookups as the leader, and the better of its followers, have lately done in 100 ms. [The manual](../docs/internals/memory.md#lookups) has the design.
+**The invariant.** The log holds only about as many lookups as the leader, and the better of its followers, have lately done in 100 ms.
 
 **Options.** Only the last was built, so the others have no numbers.
 

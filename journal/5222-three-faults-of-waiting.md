@@ -9,3 +9,5 @@ An independent test of 5210 and 5211 found them. Only the second is in `38686322
 | `a-disk-s-hiccup-refuses-a-burst-of-reads` | One pause of 2.2 s counted as the disk's pace. | No gap between two reads counts for more than 0.25 s or the longest before it. A second pause in the same backlog still counts. |
 
 **Tests.** `one_pause_refuses_no_read`, and the cases.
+
+The waiting room was then [undone](5207-the-waiting-room-is-undone.md), with the first two fixes. The second bug is open again.

@@ -481,3 +481,4 @@ When you add an entry, add one line for it to the list where it belongs.
 - [5267](5267-a-very-slow-log-waits-for-answers.md) A very slow log waits for the answers to what it has confirmed, which saves a failover one or two syncs.
 - [5268](5268-two-waits-that-stay.md) The wait beside a full disk is narrowed, and a fix for a missed split loses a message.
 - [5270](5270-four-costs-of-the-store.md) What smaller blocks would cost, and three other costs of the store that stay.
+- [5207](5207-the-waiting-room-is-undone.md) The waiting room for lookups is undone, since time ran on while calls waited in it.

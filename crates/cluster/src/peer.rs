@@ -17,7 +17,7 @@ use runnel_proto::wire::{Cluster, ClusterDiff};
 #[derive(Clone, PartialEq, prost::Message)]
 pub struct Item {
     /// Absent if it is of a later version.
-    #[prost(oneof = "Kind", tags = "1, 2, 3, 4, 5, 6, 7, 8, 9, 16, 60, 61, 140, 990, 1880, 5210")]
+    #[prost(oneof = "Kind", tags = "1, 2, 3, 4, 5, 6, 7, 8, 9, 16, 60, 61, 140, 990, 1880")]
     pub kind: Option<Kind>,
 }
 
@@ -70,23 +70,6 @@ pub enum Kind {
     /// Answers that.
     #[prost(message, tag = "61")]
     QuotaTotals(QuotaTotals),
-    /// From a follower to its leader.
-    #[prost(message, tag = "5210")]
-    Lookups(LookupReport),
-}
-
-/// How many records a follower must look up in its index before it has applied its log.
-#[derive(Clone, Copy, PartialEq, Eq, prost::Message)]
-pub struct LookupReport {
-    /// Its shard.
-    #[prost(uint32, tag = "1")]
-    pub shard: u32,
-    /// An estimate, or 0 if they are few.
-    #[prost(uint64, tag = "2")]
-    pub count: u64,
-    /// Its disk hangs.
-    #[prost(bool, tag = "3")]
-    pub is_stuck: bool,
 }
 
 /// Which of two connections to a node a frame must take. No order is kept between them.
@@ -854,9 +837,6 @@ pub struct RaftMessage {
     /// In an append, the length of the lease that the leader asks for. In a vote, what is left of earlier leaders' leases.
     #[prost(uint64, tag = "90")]
     pub lease_micros: u64,
-    /// In an append: the leader holds calls back by its followers' [`LookupReport`]s, so the receiver should not delay its own.
-    #[prost(bool, tag = "5210")]
-    pub awaits_lookup_report: bool,
 }
 
 /// One entry of a shard's log.
@@ -927,7 +907,6 @@ impl RaftMessage {
             reject_hint,
             entries,
             lease_micros: lease.as_micros() as u64,
-            awaits_lookup_report: false,
         };
         SENT_KINDS.contains(&msg_type).then_some(message)
     }

@@ -16,7 +16,6 @@ pub fn shard_of_message(kind: &Kind) -> Option<ShardId> {
         Kind::Raft(message) | Kind::LogOffer(message) => Some(ShardId(message.shard)),
         Kind::Chunk(chunk) | Kind::Pull(chunk) => Some(ShardId(chunk.shard)),
         Kind::Wanted(copies) | Kind::Found(copies) => Some(ShardId(copies.shard)),
-        Kind::Lookups(report) => Some(ShardId(report.shard)),
         Kind::Alive(_)
         | Kind::Mark(_)
         | Kind::Heartbeat(_)
@@ -46,11 +45,6 @@ impl Worker {
             Kind::LogOffer(offer) => {
                 if let Some(replica) = shards.touch(ShardId(offer.shard)) {
                     replica.log_offered(offer, &mut cx);
-                }
-            }
-            Kind::Lookups(report) => {
-                if let Some(replica) = shards.touch(ShardId(report.shard)) {
-                    replica.lookups_reported(from, report, now);
                 }
             }
             Kind::Chunk(chunk) => {

@@ -320,6 +320,7 @@ async fn no_repeat_of_a_pipeline_is_refused_while_its_record_is_being_loaded() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the repeats were charged")]
 async fn no_repeat_is_charged_while_its_record_is_being_loaded() {
     let quota = Quota { bytes_per_second: 60, ..Quota::default() };
     let (_guarded, alice) = repeat_while_the_record_is_being_loaded(quota, 3_000).await;

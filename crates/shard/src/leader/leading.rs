@@ -13,9 +13,7 @@ use super::admission::bindings::Bindings;
 use super::admission::deferred::DeferredCalls;
 use super::admission::forecasts::Forecasts;
 use super::admission::latecomers::Latecomers;
-use super::admission::lookup_windows::LookupWindows;
 use super::admission::rations::Rations;
-use super::admission::waiting_room::WaitingRoom;
 use super::context::LeaderContext;
 use super::context::query::{JoinCall, Query};
 use super::context::reply_to::FollowId;
@@ -51,8 +49,6 @@ pub struct Parts {
     pub binder: Binder,
     pub latecomers: Latecomers,
     pub rations: Rations,
-    pub windows: LookupWindows,
-    pub waiting_room: WaitingRoom,
     pub holds: Holds,
     pub follows: Follows,
     pub invitations: Invitations,
@@ -80,8 +76,6 @@ impl Parts {
             binder: Binder::default(),
             latecomers: Latecomers::default(),
             rations: Rations::default(),
-            windows: LookupWindows::default(),
-            waiting_room: WaitingRoom::default(),
             holds: Holds::default(),
             follows: Follows::default(),
             invitations: Invitations::default(),

@@ -7,7 +7,7 @@
 //!
 //! | Layer | Files |
 //! |---|---|
-//! | [`Leading`] takes the inputs, and owns nothing. | `admission::calls`, `admission::waiting` and `admission::connections` from clients; `turn`, `watch` and `answers` from the log; `jobs` from the disk; `timers`; `pools::recalls` |
+//! | [`Leading`] takes the inputs, and owns nothing. | `admission::calls` and `admission::connections` from clients; `turn`, `watch` and `answers` from the log; `jobs` from the disk; `timers`; `pools::recalls` |
 //! | Each part owns one kind of state. `leading` lists them. | The rest of `admission`, `delivery`, `pools` and `upkeep` |
 //! | Every part may use what is in the `context`. | `context` |
 
@@ -109,22 +109,6 @@ impl Leader {
     /// Whether it has caught up, and no earlier leader can be delivering.
     pub fn is_established(&self) -> bool {
         self.term.is_established()
-    }
-
-    /// Whether it has applied all of the earlier leaders' entries.
-    pub fn is_announced(&self) -> bool {
-        self.term.is_announced()
-    }
-
-    /// Takes the fewest lookups that a follower has yet to make.
-    pub fn set_followers_lookups(&mut self, count: usize) {
-        self.parts.windows.set_reported(count);
-    }
-
-    /// Whether it may soon hold calls back by that count.
-    #[inline]
-    pub fn awaits_lookup_reports(&self) -> bool {
-        self.parts.windows.awaits_reports()
     }
 
     /// See [`Term::void_leases`].

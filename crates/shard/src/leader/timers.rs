@@ -58,7 +58,6 @@ impl Standing<'_> {
             Timer::DiskFull => Due::lazy_if(proposals.says_disk_full(&state.summary)),
             Timer::Lease => Due::lazy_if(proposals.oldest_lease_asked().is_some() || self.is_lease_awaited()),
             Timer::DeferredCalls => Due::urgent_if(!parts.deferred.is_empty()),
-            Timer::WaitingRoom => Due::urgent_if(!parts.waiting_room.is_empty()),
             Timer::HeldBack => Due::urgent_if(!parts.held_back.is_empty()),
             Timer::Resumptions => parts.holds.resumptions_due(),
             Timer::Follows => parts.follows.due(),
@@ -156,7 +155,6 @@ impl Leading<'_> {
                 }
             }
             Timer::DeferredCalls => self.take_deferred(),
-            Timer::WaitingRoom => self.tick_waiting_room(),
             Timer::HeldBack => self.retry_held_back(),
             Timer::Resumptions => parts.holds.wake_due(cx),
             Timer::Follows => parts.follows.tick(cx),

@@ -24,7 +24,6 @@ impl Leading<'_> {
             // On a busy node every packet and sync is shared anyway, and the faster of two answers is worth more.
             // On full disks, a follower that lacks an entry when the leader restarts may have no room for a transfer.
             let is_thrifty = !self.cx.view.is_busy
-                && !self.parts.windows.awaits_reports()
                 && self.cx.shard != ShardId::CONTROL
                 && !self.cx.rate_limit.is_disk_full();
             // A restored shard numbers its generation by the first time in its log, which must be the end of its gap.
@@ -78,7 +77,6 @@ impl Leading<'_> {
         }
         self.parts.follows.wake_notified(&mut self.cx);
         self.run_queries();
-        self.review_lookups();
         let (pools, holders) = self.parts.pools_and_holders();
         pools.lend(holders, &mut self.cx);
     }
@@ -98,7 +96,6 @@ impl Leading<'_> {
             self.unbind(connection);
             self.cx.local.clients.send(connection, event::Kind::Closed(successor));
         }
-        self.parts.waiting_room.clear(&mut self.cx);
         self.parts.follows.release_channels(&mut self.cx);
         self.parts.restamps.drop_restamp(&mut self.cx);
         self.parts.discounts.release_channels(&mut self.cx);

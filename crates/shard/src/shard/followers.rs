@@ -527,17 +527,7 @@ impl Shard {
         {
             self.begin_handover(cx);
             self.consensus.hand_over(successor);
-        } else if let Some(successor) = self.successor_of_backlog(&followers, cx.read()) {
-            self.begin_handover(cx);
-            self.consensus.hand_over(successor);
         }
-    }
-
-    /// The voter that should lead, because this new leader is far behind it in looking records up.
-    fn successor_of_backlog(&self, followers: &[Follower], cx: ReadContext) -> Option<ReplicaId> {
-        let is_ahead = |node| self.would_serve_sooner(node, self.followers.handed_over_at, cx);
-        let is_any_ahead = followers.iter().any(|follower| is_ahead(follower.id.node()));
-        is_any_ahead.then(|| self.first_fit(followers, true, &is_ahead, cx))?
     }
 
     fn begin_handover(&mut self, cx: &mut Context) {

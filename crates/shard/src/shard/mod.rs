@@ -14,7 +14,6 @@ mod lag;
 mod lease;
 mod load;
 mod log_only;
-mod lookup_reports;
 mod members;
 mod memory;
 mod message_repair;
@@ -60,7 +59,6 @@ use election::{ElectionTimer, PreVoteRequest, SilentLeader};
 use followers::Followers;
 use lag::ApplyLag;
 use lease::Leases;
-use lookup_reports::LookupReports;
 use message_repair::MessageRepair;
 use repair::Repair;
 use room::Demand;
@@ -103,7 +101,6 @@ pub struct Shard {
     apply_pause: ApplyPause,
     /// Committed entries wait for a turn at the memory for unsaved changes.
     awaits_memory: bool,
-    lookup_reports: LookupReports,
     followers: Followers,
     transfer: Transfer,
     splits: Splits,
@@ -156,7 +153,6 @@ impl Shard {
             apply_distance: Distance::default(),
             apply_pause: ApplyPause::default(),
             awaits_memory: false,
-            lookup_reports: LookupReports::default(),
             followers: Followers::default(),
             transfer: Transfer::default(),
             splits: Splits::default(),
@@ -235,7 +231,6 @@ impl Shard {
             MsgAppend, MsgRequestPreVote, MsgRequestVote, MsgRequestVoteResponse, MsgTimeoutNow,
         };
         let lease = Duration::from_micros(message.lease_micros);
-        self.lookup_reports.is_asked |= message.awaits_lookup_report;
         // A message for a replica that this node has lost must never reach its successor.
         let Some(mut message) = message.into_raft().filter(|message| message.to == self.id().0) else {
             return;
@@ -348,7 +343,6 @@ impl Shard {
             self.watch_leader(cx);
         }
         self.track_role(cx);
-        self.heed_lookup_reports(cx.now);
         let lease_until = self.leases.wanted_until(cx.now);
         loop {
             if self.leader.is_none() && self.consensus.leads() {
@@ -379,7 +373,6 @@ impl Shard {
         }
         self.fetch_for_followers(cx);
         self.pull(cx, log);
-        let awaits_lookup_report = self.leader.as_ref().is_some_and(Leader::awaits_lookup_reports);
         for message in self.consensus.take_messages() {
             let to = ReplicaId(message.to).node();
             let lease = match message.msg_type {
@@ -390,7 +383,7 @@ impl Shard {
             if let Some(message) =
                 RaftMessage::from_raft(self.shard.0, message, lease).filter(|_| to != cx.view.node)
             {
-                cx.send(to, Kind::Raft(RaftMessage { awaits_lookup_report, ..message }));
+                cx.send(to, Kind::Raft(message));
             }
         }
     }
@@ -414,7 +407,6 @@ impl Shard {
     pub fn is_finish_due(&self, is_step_full: bool, cx: ReadContext) -> bool {
         let halves: u8 = if is_step_full { 3 } else { 2 };
         let may_wait = cx.view.is_busy
-            && !self.lookup_reports.is_asked
             && self.election_timer.has_leader()
             && !self.consensus.leads()
             && self.shard != ShardId::CONTROL
@@ -436,7 +428,6 @@ impl Shard {
                     replica.state.apply_unwatched(replica.consensus.committed(), &mut cx.local.counters);
                     replica.apply(cx);
                 });
-                self.report_lookups(cx);
             } else {
                 self.state.lookups.note_leadership();
             }

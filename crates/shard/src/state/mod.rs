@@ -250,15 +250,6 @@ impl State {
         self.prepared_commands >= MAX_PREPARED_COMMANDS
     }
 
-    /// About how many records must be looked up before all entries can be applied, if the unprepared ones are like the others.
-    #[inline]
-    pub fn lookups_ahead(&self) -> usize {
-        match (self.table.unloaded(), self.pending.len() - self.unprepared) {
-            (0, _) | (_, 0) => 0,
-            (unloaded, prepared) => unloaded * self.pending.len() / prepared,
-        }
-    }
-
     /// Whether no record should be evicted for now. Committed entries that are too far ahead to be prepared have pinned none,
     /// and would have to look up again what goes while they wait.
     #[inline]

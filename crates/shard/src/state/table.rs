@@ -523,10 +523,9 @@ impl Table {
         self.slots.get(id.0 as usize).is_some_and(|slot| slot.flags & LOADING != 0)
     }
 
-    /// The slot of a name, even one that is still loading.
-    #[inline]
-    pub fn slot_of(&self, key: Key) -> Option<SlotId> {
-        self.find(key, self.hash(key))
+    /// Whether a name has a slot, even one that is still loading.
+    pub fn contains(&self, key: Key) -> bool {
+        self.find(key, self.hash(key)).is_some()
     }
 
     /// The slot of a name, if the table knows its record.
@@ -685,12 +684,6 @@ impl Table {
     /// Whether a slot has changed since the last checkpoint began.
     pub fn is_dirty(&self, id: SlotId) -> bool {
         self.slots[id.0 as usize].flags & DIRTY != 0
-    }
-
-    /// Whether a slot has a change that is in no durable checkpoint.
-    #[inline]
-    pub fn is_unsaved(&self, id: SlotId) -> bool {
-        self.slots[id.0 as usize].flags & (DIRTY | SAVING) != 0
     }
 
     /// The slots that have changed since the last checkpoint began.

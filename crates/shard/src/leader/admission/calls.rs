@@ -29,7 +29,7 @@ use super::reporters::check_reports;
 use super::rights::{check_rights, check_room, check_room_to_wait};
 use super::stored_commits::check_commit;
 use super::target::{Target, target, topic, topic_of_channel};
-use crate::context::{Deadline, Pinner};
+use crate::context::Deadline;
 use crate::leader::context::query::{Condition, JoinCall, PageCall, PageKind, Query, Scope, Wanted};
 use crate::leader::context::rate_limit::{Caller, Need};
 use crate::leader::context::reply_to::ReplyTo;
@@ -37,7 +37,7 @@ use crate::leader::context::timer_queue::Timer;
 use crate::leader::delivery::redaction::Redaction;
 use crate::leader::leading::Leading;
 use crate::leader::upkeep::topics::check_topic_change;
-use crate::state::{HoldId, OUTCOME_BYTES, Recollection};
+use crate::state::{OUTCOME_BYTES, Recollection};
 
 /// How many messages a loan is for, unless its member says otherwise.
 const DEFAULT_TURN: u64 = 64;
@@ -60,38 +60,26 @@ impl Leading<'_> {
     /// A call on a connection for which the shard is not open is dropped: the client has been told,
     /// and will send it again in its order.
     pub fn call(&mut self, connection: ConnectionId, call: &Call) {
-        let Some((_, binding)) = self.parts.bindings.call_received(connection, call.number) else { return };
-        let (generation, is_retry) = (binding.generation, Self::is_retry(call, binding));
-        let from = Pinner { connection, subject: subject_of(binding.subject, call) };
-        if self.must_defer_calls() || !self.parts.deferred.is_empty() {
-            self.defer(connection, generation, call);
-        } else if is_retry {
-            self.take_call(connection, call);
-        } else {
-            self.take_or_queue(from, generation, call);
-        }
-    }
-
-    /// Whether a call may be in the log already.
-    #[inline]
-    pub(super) fn is_retry(call: &Call, binding: &Binding) -> bool {
-        call.number <= binding.proposed && call.kind.as_ref().is_some_and(changes_something)
-    }
-
-    /// Takes a call whose turn has come, and says whether it has been admitted.
-    pub(super) fn take_call(&mut self, connection: ConnectionId, call: &Call) -> bool {
-        let Some((session, binding)) = self.parts.bindings.of(connection) else { return false };
-        let (generation, is_retry) = (binding.generation, Self::is_retry(call, binding));
+        let Some((session, binding)) = self.parts.bindings.call_received(connection, call.number) else {
+            return;
+        };
+        let (generation, is_retry) = (binding.generation, call.number <= binding.proposed);
         let own_subject = binding.subject;
+
+        if self.must_defer_calls() || !self.parts.deferred.is_empty() {
+            return self.defer(connection, generation, call);
+        }
         let deadline = Deadline::new(self.cx.now, call.timeout);
         let redaction = Redaction::of(connection, call, &self.cx);
         let subject = subject_of(own_subject, call);
         let reply_to =
             ReplyTo { connection, session, generation, number: call.number, deadline, redaction, subject };
         if call.number == 0 || call.awaited > MAX_AWAITED {
-            let error = Error::new(Code::BadRequest, "`number` or `awaited` is out of range");
-            self.cx.refuse(connection, call.number, error);
-            return false;
+            return self.cx.refuse(
+                connection,
+                call.number,
+                Error::new(Code::BadRequest, "`number` or `awaited` is out of range"),
+            );
         }
         self.parts.topics.propose_topics_for(call, &mut self.cx);
         // A new leader can get calls before its first tick, and the log must refuse what the leader does.
@@ -99,23 +87,20 @@ impl Leading<'_> {
             self.propose_disk_full();
         }
         let result = match &call.kind {
-            Some(kind) if is_retry => {
+            Some(kind) if is_retry && changes_something(kind) => {
                 self.repeat(reply_to, call, kind);
                 Ok(())
             }
             Some(kind) => self.permit(reply_to, call, kind).and_then(|()| self.admit(reply_to, call, kind)),
             None => Err(Error::new(Code::BadRequest, "this node does not know that kind of call")),
         };
-        if !is_retry {
-            self.note_answer_to_offer(connection, call);
-        }
-        result.map_err(|error| self.refuse_call(reply_to, call, error)).is_ok()
-    }
-
-    #[inline]
-    pub(super) fn note_answer_to_offer(&mut self, connection: ConnectionId, call: &Call) {
-        if let Some(call::Kind::Attach(Attach { loan: Some(loan), .. })) = call.kind {
+        if let Some(call::Kind::Attach(Attach { loan: Some(loan), .. })) =
+            call.kind.as_ref().filter(|_| !is_retry)
+        {
             self.parts.pools.answered(connection, loan.member);
+        }
+        if let Err(error) = result {
+            self.refuse_call(reply_to, call, error);
         }
     }
 
@@ -179,10 +164,7 @@ impl Leading<'_> {
                 }
             }
             if self.parts.deferred.is_empty() {
-                let (room, holds) = (&self.parts.waiting_room, &mut self.parts.holds);
-                let waits = |id: &HoldId| room.has_line_of(holds[*id].connection);
-                let spared = Vec::from_iter(holds.loans().spared().filter(|id| !waits(id)));
-                spared.into_iter().for_each(|id| holds.loans_mut().stop_sparing(id));
+                self.parts.holds.loans_mut().forget_deferred();
             }
         }
     }

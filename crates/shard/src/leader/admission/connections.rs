@@ -139,10 +139,9 @@ impl Leading<'_> {
 
     /// Ends a connection's holds and follows here. Their tokens stay good.
     pub fn unbind(&mut self, connection: ConnectionId) {
-        let (Parts { bindings, holds, follows, pages, invitations, pools, waiting_room, .. }, cx) =
+        let (Parts { bindings, holds, follows, pages, invitations, pools, .. }, cx) =
             (&mut *self.parts, &mut self.cx);
         let Some(session) = bindings.unbind(connection, cx.now) else { return };
-        waiting_room.end_all_of(connection, cx);
         pools.remove_members_of(connection);
         holds.loans_mut().stragglers.forget(connection);
         follows.end_all_of(connection, cx);

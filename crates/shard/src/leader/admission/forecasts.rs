@@ -6,7 +6,6 @@
 //! An append that is expected to have no effect is logged **unpaid**: uncharged, and without its messages. So is one that
 //! a quota refuses while there is no forecast. It then gets its true verdict at its place in the log, or a refusal if it
 //! would have taken effect. A wrong forecast therefore costs a retry or a charge, and never gives a wrong answer.
-//! If a rate could be charged for nothing, the append first [waits](super::waiting) for its record.
 
 use std::hash::{BuildHasher, Hash};
 use std::time::Duration;
@@ -67,21 +66,12 @@ fn producer_of(key: Key, append: &wire::Append) -> Option<(ProducerKey, Producer
     Some((hash((key.topic, key.name, producer.id)), producer))
 }
 
-/// Whether only its channel's record can tell that an append is new.
-#[inline]
-pub fn may_have_no_effect(append: &wire::Append) -> bool {
-    append.producer.is_some()
-        || append.mode() == Mode::New
-        || !append.order.is_empty()
-        || append.expected_last.is_some()
-}
-
 impl Forecasts {
     pub fn of(&self, key: Key, append: &wire::Append, cx: &LeaderContext) -> Forecast {
-        if !may_have_no_effect(append) {
+        let (producer, mode, expected_last) = (producer_of(key, append), append.mode(), append.expected_last);
+        if producer.is_none() && mode != Mode::New && append.order.is_empty() && expected_last.is_none() {
             return Forecast::New;
         }
-        let (producer, mode, expected_last) = (producer_of(key, append), append.mode(), append.expected_last);
         if !self.deletes.is_empty() && self.deletes.contains_key(&hash((key.topic, key.name))) {
             return Forecast::Unknown;
         }

@@ -67,17 +67,6 @@ pub fn is_metered(from: ConnectionId, call: &Call, cx: &LeaderContext) -> bool {
     may_be_metered(call, cx) && payer(&cx.local.clients, from, call).is_some()
 }
 
-/// Whether a call counts against a quota of messages or bytes a second.
-#[inline]
-pub fn has_rate(from: ConnectionId, call: &Call, cx: &LeaderContext) -> bool {
-    let is_rate = |quota: wire::Quota| quota.messages_per_second != 0 || quota.bytes_per_second != 0;
-    may_be_metered(call, cx)
-        && payer(&cx.local.clients, from, call).is_some_and(|(payer, _)| {
-            let of_topic = cx.topic_named(&call.topic).map(Topic::quota);
-            !payer.skips_rates && payer.quota.into_iter().chain(of_topic).any(is_rate)
-        })
-}
-
 #[inline]
 fn may_be_metered(call: &Call, cx: &LeaderContext) -> bool {
     // On full disks, the log itself refuses all that would store something new.

@@ -29,10 +29,10 @@ const SHARD_LOOKUPS: usize = 1 << 10;
 /// A backlog is this many lookups or more. Fewer say nothing about how fast the disk can be.
 const BACKLOG: usize = 2 * LOOKUPS_PER_JOB;
 /// Sends may have this much of the disk's time outstanding, by its pace in a backlog that has lasted for [`SEND_EVIDENCE`].
-pub(super) const SEND_WAIT: Duration = Duration::from_millis(500);
+const SEND_WAIT: Duration = Duration::from_millis(500);
 const SEND_EVIDENCE: Duration = Duration::from_millis(100);
 /// The same for other calls.
-pub(super) const OTHER_WAIT: Duration = Duration::from_secs(3);
+const OTHER_WAIT: Duration = Duration::from_secs(3);
 const OTHER_EVIDENCE: Duration = Duration::from_secs(1);
 /// The pace is of about this much of the latest backlog.
 const PACE_MEMORY: Duration = Duration::from_secs(2);
@@ -46,13 +46,13 @@ const OTHER_RATION_DIVISOR: u64 = 8;
 
 /// Whom a call counts against.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
-pub enum Claimant {
+enum Claimant {
     Subject(SubjectId),
     WithoutToken(ConnectionId),
 }
 
 impl Claimant {
-    pub fn of(Pinner { connection, subject }: Pinner) -> Claimant {
+    fn of(Pinner { connection, subject }: Pinner) -> Claimant {
         if subject == SubjectId::NO_TOKEN {
             Claimant::WithoutToken(connection)
         } else {
@@ -63,7 +63,7 @@ impl Claimant {
 
 /// How fast a shard's lookups are answered while there is no lack of them.
 #[derive(Default)]
-pub(super) struct Pace {
+struct Pace {
     /// When the present backlog began, and how many had been answered by then.
     backlog: Option<(Instant, u64)>,
     per_second: Option<f64>,
@@ -72,7 +72,7 @@ pub(super) struct Pace {
 }
 
 impl Pace {
-    pub fn observe(&mut self, outstanding: usize, answered: u64, now: Instant) {
+    fn observe(&mut self, outstanding: usize, answered: u64, now: Instant) {
         if let Some((began, before)) = self.backlog.filter(|&(began, _)| now > began) {
             let (span, count) = (now.since(began), answered - before);
             let measured = count as f64 / span.as_secs_f64();
@@ -95,11 +95,6 @@ impl Pace {
     /// How many lookups are answered in `span`.
     fn within(&self, span: Duration) -> usize {
         self.per_second.map_or(usize::MAX, |pace| (pace * span.as_secs_f64()) as usize)
-    }
-
-    /// The same, or at least what a shard may always have, if the present backlog has lasted.
-    pub fn lasting_within(&self, span: Duration) -> Option<usize> {
-        self.is_lasting.then(|| self.within(span).max(SHARD_LOOKUPS))
     }
 }
 
@@ -165,17 +160,19 @@ impl Rations {
         }
         let claimant = Claimant::of(from);
         if slot.is_none() && !self.has_room_to_look_up(claimant, is_repeated, cx) {
-            return refuse(disks_are_behind(), cx);
+            return refuse(
+                "the disks are behind in looking up channels that are not in memory; slow down",
+                cx,
+            );
         }
         if changes {
             let slot_bytes = slot.map_or(key.name.len(), |slot| cx.state.table.slot_bytes(slot));
             if !self.take_ration(claimant, unsaved_memory(slot_bytes, key.name, groups), is_repeated, cx) {
-                let why = "the node is behind in saving the channels that have changed; slow down";
-                return refuse(Error::new(Code::Overloaded, why), cx);
+                return refuse("the node is behind in saving the channels that have changed; slow down", cx);
             }
         }
         // Calls to a name that is being looked up already add no lookup.
-        if slot.is_none() && cx.state.table.slot_of(key).is_none() {
+        if slot.is_none() && !cx.state.table.contains(key) {
             let slot = cx.state.table.pin(key);
             cx.state.table.unpin(slot);
             self.lookups.push_back((slot, claimant));
@@ -187,7 +184,7 @@ impl Rations {
     fn has_room_to_look_up(&self, claimant: Claimant, is_repeated: bool, cx: &LeaderContext) -> bool {
         let limit = match is_repeated {
             true => self.lookups_for_sends(cx),
-            false if let Some(most) = self.pace.lasting_within(OTHER_WAIT) => most,
+            false if self.pace.is_lasting => self.pace.within(OTHER_WAIT).max(SHARD_LOOKUPS),
             false => return true,
         };
         let (own, others) = match self.lookups_of.get(&claimant) {
@@ -245,17 +242,9 @@ impl Rations {
 }
 
 #[cold]
-pub(super) fn disks_are_behind() -> Error {
-    Error::new(
-        Code::Overloaded,
-        "the disks are behind in looking up channels that are not in memory; slow down",
-    )
-}
-
-#[cold]
-fn refuse(error: Error, cx: &mut LeaderContext) -> Result<(), Error> {
+fn refuse(why: &'static str, cx: &mut LeaderContext) -> Result<(), Error> {
     cx.local.counters.shed += 1;
-    Err(error)
+    Err(Error::new(Code::Overloaded, why))
 }
 
 #[cfg(test)]

@@ -140,7 +140,6 @@ impl Leading<'_> {
         let is_usual = previous <= binding.proposed
             && binding.proposed < number
             && awaited <= MAX_AWAITED
-            && !self.parts.waiting_room.has_line_of(from)
             && message_bytes(body, &[]) <= topic.max_message_bytes as usize
             && !cx.proposals.is_overloaded(cx.state, cx.view)
             && !is_too_heavy(body.len(), binding.unapplied, cx)

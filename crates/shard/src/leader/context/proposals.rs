@@ -268,12 +268,6 @@ impl Proposals {
         self.open.front().map(|batch| batch.due)
     }
 
-    /// The index that the last command's entry will have, unless a change of members comes first.
-    #[inline]
-    pub fn newest_index(&self) -> u64 {
-        self.last_index + self.open.len() as u64
-    }
-
     /// The bytes that have not been proposed.
     pub fn bytes(&self) -> u64 {
         self.bytes

@@ -27,7 +27,6 @@ timers! {
     DiskFull,
     Lease,
     DeferredCalls,
-    WaitingRoom,
     HeldBack,
     Resumptions,
     Follows,

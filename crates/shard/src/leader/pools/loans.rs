@@ -197,14 +197,9 @@ impl Loans {
         self.due.first().is_some_and(|&(end, _)| end + GRACE <= now)
     }
 
-    /// The loans of which a call has been put off.
-    pub fn spared(&self) -> impl Iterator<Item = HoldId> {
-        self.deferred.keys().copied()
-    }
-
-    /// Call when no call of a loan is put off any more.
-    pub fn stop_sparing(&mut self, id: HoldId) {
-        self.deferred.remove(&id);
+    /// Call when no call is put off any more.
+    pub fn forget_deferred(&mut self) {
+        self.deferred.clear();
     }
 
     /// Whether a call that is read now must be taken as too late. It was made when `elapsed` milliseconds had passed.
@@ -301,7 +296,7 @@ mod tests {
         loans.take_up(HoldId(1), Some(1_000), 0, at(5_000));
         loans.deferred.insert(HoldId(1), true);
         assert_eq!(loans.next_overrun(at(8_000), Duration::ZERO, |_, _| true), None);
-        loans.stop_sparing(HoldId(1));
+        loans.forget_deferred();
         assert_eq!(loans.next_overrun(at(8_100), Duration::ZERO, |_, _| true), Some(HoldId(1)));
     }
 

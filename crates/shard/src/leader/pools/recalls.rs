@@ -81,15 +81,6 @@ impl Leading<'_> {
         }
     }
 
-    /// Call when the last of a hold's calls that were put off has been taken.
-    pub(in crate::leader) fn stop_sparing(&mut self, connection: ConnectionId, call: &Call) {
-        if call.token != 0
-            && let Some(id) = self.loan_of(connection, call)
-        {
-            self.parts.holds.loans_mut().stop_sparing(id);
-        }
-    }
-
     /// The loan on whose behalf a call is made, if this connection has it.
     fn loan_of(&self, connection: ConnectionId, call: &Call) -> Option<HoldId> {
         let (target, holds) = (target(call, call.kind.as_ref()?, &self.cx).ok()?, &self.parts.holds);
@@ -104,7 +95,7 @@ impl Leading<'_> {
         let hold = &self.parts.holds[id];
         let (session, binding) =
             self.parts.bindings.of(hold.connection).expect("a hold ends with its binding");
-        let may_judge = !binding.is_back(&self.cx.local.clients) && !self.may_be_at_fault(hold.connection);
+        let may_judge = !binding.is_back(&self.cx.local.clients) && !self.may_be_at_fault();
         let length = self.parts.holds.loans().length(id);
         let evidence = judge_overrun(hold, length, &self.parts.pools, &self.cx).filter(|_| may_judge);
         // The worker froze when it was last heard. The deadline says only when this loan was last extended.
@@ -182,7 +173,7 @@ impl Leading<'_> {
     }
     /// Starts the grace of a client that has closed its connection, or has vanished. Call this before the connection is unbound.
     pub fn note_departure(&mut self, connection: ConnectionId, evidence: Evidence) {
-        if !self.may_be_at_fault(connection)
+        if !self.may_be_at_fault()
             && let Parts { bindings, holds, pools, departures, .. } = &mut *self.parts
             && let Some((session, binding)) = bindings.of(connection)
             && !binding.is_back(&self.cx.local.clients)
@@ -195,7 +186,7 @@ impl Leading<'_> {
 
     /// Holds a client's death against the loans that it was still running after their recall.
     pub fn blame_stragglers(&mut self, connection: ConnectionId, evidence: Evidence) {
-        if !self.may_be_at_fault(connection)
+        if !self.may_be_at_fault()
             && let Parts { bindings, holds, departures, .. } = &mut *self.parts
             && let Some((_, binding)) = bindings.of(connection)
             && !binding.is_back(&self.cx.local.clients)
@@ -244,10 +235,9 @@ impl Leading<'_> {
     }
 
     /// Whether a client may have given up on this node, or may have made calls that were not accepted.
-    fn may_be_at_fault(&self, connection: ConnectionId) -> bool {
+    fn may_be_at_fault(&self) -> bool {
         self.cx.now < self.cx.view.pause_grace_until
             || self.cx.is_log_overloaded()
             || !self.parts.deferred.is_empty()
-            || self.parts.waiting_room.has_line_of(connection)
     }
 }
