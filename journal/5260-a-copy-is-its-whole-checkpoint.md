@@ -33,3 +33,6 @@ On such a disk there are only three choices: keep the bytes, leave them out, or 
 
 **Tests.** The case, `a_fresh_copy_has_every_message_that_its_records_hold` and five more beside it, with the mutants `export-keeps-no-files` and `erasure-leaves-an-export-s-files`. Five tests of what is left out now have a disk that is short of room, and are otherwise unchanged.
 470 seeds passed, among them small disks, erasure, moves and splits.
+
+**A fault of this fix.** In seed 35000033223012 a drained node kept such files for good. Its export had been abandoned, and exports expire by the logs' time, which stands still for a node without replicas.
+Files are now kept only for an export whose space is still there. The test is `the_files_that_are_left_for_an_export_go_with_its_space`.

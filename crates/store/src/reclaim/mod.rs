@@ -80,7 +80,7 @@ impl Reclaimer {
         room_wanted: RoomWanted,
         done: &mut Vec<Done>,
     ) -> Result<bool, Error> {
-        parts.leftovers.release(&parts.spares, exports.reads_segment())?;
+        parts.leftovers.release(&parts.spares, exports.reads_segment(&parts.ledger.view().catalog))?;
         self.watch_room(parts, gauge, room_wanted)?;
         let checkpoints = parts.counters.checkpoints.get();
         let is_measuring = self.sizes.step(&parts.ledger.view(), checkpoints)?;
@@ -204,7 +204,7 @@ impl Reclaimer {
         parts.counters.relocated_messages.add(messages);
         parts.counters.relocated_bytes.add(bytes);
         parts.counters.segments_reclaimed.add(emptied.len());
-        let is_exported = exports.reads_segment();
+        let is_exported = exports.reads_segment(&parts.ledger.view().catalog);
         for &segment in emptied {
             self.agenda.remove(segment);
             let length = parts.segments.sound_length(segment);

@@ -181,9 +181,11 @@ impl Exports {
     }
 
     /// Says of a segment that has been reclaimed before this call whether an export may still read it.
-    pub fn reads_segment(&self) -> impl Fn(SegmentId) -> bool + use<> {
+    /// One whose space is not in `catalog` does not count, since no time passes for a node without replicas, and so it may never expire.
+    pub fn reads_segment(&self, catalog: &Catalog) -> impl Fn(SegmentId) -> bool + use<> {
         let open = &self.table.lock().open;
-        let sending = open.iter().filter(|open| open.is_sending());
+        let sending =
+            open.iter().filter(|open| open.is_sending() && catalog.summaries.contains_key(&open.space));
         let catalogs = Vec::from_iter(sending.filter_map(|open| open.catalog.upgrade()));
         move |segment| catalogs.iter().any(|catalog| catalog.segments.contains_key(&segment))
     }

@@ -377,6 +377,18 @@ fn the_files_that_are_left_for_an_export_go_when_the_disk_gets_short_or_the_node
 }
 
 #[test]
+fn the_files_that_are_left_for_an_export_go_with_its_space() {
+    let drive = Drive::new(0);
+    let mut rig = Rig::on(&drive);
+    doom_beside_an_export(&mut rig, NodeId(2), "the doomed body");
+    let is_in_a_segment = || drive.find_all(b"the doomed body").iter().any(|it| it.0.ends_with(".log"));
+    assert!(is_in_a_segment());
+    rig.checkpoint_with(Vec::new()).unwrap();
+    tidy(&rig.store).unwrap();
+    assert!(!is_in_a_segment());
+}
+
+#[test]
 fn the_files_that_are_left_for_an_export_go_before_a_subject_s_share_is_used_up() {
     let drive = Drive::new(0);
     let mut rig = Rig::on(&drive);
