@@ -19,7 +19,11 @@ import runnel
 
 CHANNELS, HOLDS, FAULT, slow = 20_000, 16, os.environ.get("FAULT", "none"), Knob()
 logging.disable(logging.WARNING)
-cluster = Cluster(int(os.environ.get("NODES", 1)), shards=1, env=lambda node: shim(SHIM_READ=slow) | {"RUNNEL_CACHE_BYTES": "1MiB"})
+cluster = Cluster(
+    int(os.environ.get("NODES", 1)),
+    shards=1,
+    env=lambda node: shim(SHIM_READ=slow) | {"RUNNEL_CACHE_BYTES": "1MiB"},
+)
 
 
 def name(number: int) -> str:
@@ -43,7 +47,13 @@ async def main() -> None:
         cluster.start(node)
     require(cluster.comes_to_rest(), "The cluster did not come back.")
     server, worker = runnel.Client(cluster.servers, timeout=60), runnel.Client(cluster.servers, timeout=60)
-    await asyncio.gather(*[worker.send(f"live{number}", it, topic="jobs") for number in range(HOLDS) for it in ("first", "second")])
+    await asyncio.gather(
+        *[
+            worker.send(f"live{number}", it, topic="jobs")
+            for number in range(HOLDS)
+            for it in ("first", "second")
+        ]
+    )
     if os.environ.get("LOANS"):
         pool = server.join(topic="jobs", concurrency=HOLDS, deadline=float(os.environ.get("DEADLINE", 120)))
         holds = [await anext(pool) for _ in range(HOLDS)]
@@ -60,7 +70,10 @@ async def main() -> None:
     require(not lent, "A channel was lent before the fault.")
     slow.set(int(os.environ.get("READ_MICROS", 30_000)))
     attacher = runnel.Client(cluster.servers, timeout=60) if os.environ.get("CONTROL") else server
-    began, attaches = time.monotonic(), [attacher.attach(name(it)) for it in range(int(os.environ.get("BURST", 7_000)))]
+    began, attaches = (
+        time.monotonic(),
+        [attacher.attach(name(it)) for it in range(int(os.environ.get("BURST", 7_000)))],
+    )
     big = [server.send(f"big{it}", bytes(500_000)) for it in range(int(os.environ.get("BIG", 200)))]
     commits = [hold.commit(it) for hold, it in zip(holds, messages, strict=True)]
     sends, place = [], server.locate(name(0))
@@ -68,7 +81,9 @@ async def main() -> None:
     async def fault() -> None:
         await asyncio.sleep(0.5)
         if FAULT == "split":
-            await asyncio.to_thread(cluster.cli, "cluster", "split", place.shard, "--deadline", "60s", check=True)
+            await asyncio.to_thread(
+                cluster.cli, "cluster", "split", place.shard, "--deadline", "60s", check=True
+            )
         elif FAULT == "reset":
             sh("ss -K -t state established", check=False)
         elif FAULT == "term":

@@ -33,11 +33,19 @@ async def main() -> None:
     lease = await client.lease("live", 60)
     slow.set(5_000)
     attaches = [client.attach(name(it)) for it in range(0 if os.environ.get("CONTROL") else 2_000)]
-    change = client.delete("live", force=True) if os.environ.get("CALL") == "delete" else client.send("live", "second")
+    change = (
+        client.delete("live", force=True)
+        if os.environ.get("CALL") == "delete"
+        else client.send("live", "second")
+    )
     followed, *_ = await asyncio.gather(lease.follow(), change, *attaches, return_exceptions=True)
-    require(not change.exception() and not client.stats().retries, "The earlier call failed, or was repeated.")
+    require(
+        not change.exception() and not client.stats().retries, "The earlier call failed, or was repeated."
+    )
     got = [it.text for it in followed.messages]
-    judge(got == ([] if os.environ.get("CALL") == "delete" else ["first", "second"]), f"The follow gave {got}.")
+    judge(
+        got == ([] if os.environ.get("CALL") == "delete" else ["first", "second"]), f"The follow gave {got}."
+    )
 
 
 asyncio.run(main())

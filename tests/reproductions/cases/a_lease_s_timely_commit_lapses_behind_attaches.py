@@ -46,7 +46,9 @@ async def main() -> None:
     slow.set(10_000)
     attacher = other if os.environ.get("CONTROL") else worker
     began, attaches = time.monotonic(), [attacher.attach(name(it)) for it in range(BURST)]
-    commits = [hold.commit(it, generation=runnel.ANY_GENERATION) for hold, it in zip(holds, positions, strict=True)]
+    commits = [
+        hold.commit(it, generation=runnel.ANY_GENERATION) for hold, it in zip(holds, positions, strict=True)
+    ]
     await asyncio.gather(*attaches, return_exceptions=True)
     say(f"The attaches took {time.monotonic() - began:.1f} s.")
     results = await asyncio.gather(*commits, return_exceptions=True)

@@ -43,7 +43,9 @@ async def main() -> None:
     await server.append("expiring", "first", expires=SPAN, topic="streams")
     slow.set(int(os.environ.get("READ_MICROS", 70_000)))
     began, attacher = time.monotonic(), other if os.environ.get("CONTROL") else server
-    attaches = asyncio.ensure_future(outcomes([attacher.attach(name(it)) for it in range(int(os.environ.get("BURST", 7_000)))]))
+    attaches = asyncio.ensure_future(
+        outcomes([attacher.attach(name(it)) for it in range(int(os.environ.get("BURST", 7_000)))])
+    )
     appends = {"watched": [], "expiring": []}
     while not attaches.done():
         for channel, calls in appends.items():
