@@ -1068,3 +1068,4 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [5377](5377-an-object-that-had-moved-came-back-as-a-copy.md) An object that had moved in its list came back as a copy.
 - [5380](5380-a-moved-key-dropped-a-later-change.md) A key that had moved in its dict dropped a later change.
 - [5269](5269-a-founder-got-its-share-slowly.md) A founder got its share of 1,500 shards slowly.
+- [5381](5381-an-error-came-back-plain.md) An AI SDK tool's error came back as a plain Error.

@@ -973,6 +973,31 @@ test("a kill lets no instance of a class past the transform that knows it", asyn
   deepEqual(resultsIn(stage.prompts.at(-1)!), ["masked"]);
 });
 
+test("hooks get an error's built-in class, code and numbers after an approval", async (t) => {
+  const stage = await Stage.open(
+    t,
+    cluster.servers,
+    (it) => [[{ call: "look" }], [{ call: "pay" }], ["Fine."]][resultsIn(it).length]!,
+  );
+  const fields = { code: "LIMIT", statusCode: 402, isRetryable: false };
+  const execute = () => Promise.reject(Object.assign(new RangeError("no"), fields, { key: "secret" }));
+  const tools = { look: noting([], "look", { execute }), pay: noting([], "pay", { needsApproval: true }) };
+  const seen: unknown[] = [];
+  await stage.serve((turn) =>
+    run(turn, {
+      model: stage.model,
+      tools,
+      prepareStep: ({ steps }) =>
+        void seen.push(steps[0]?.content.find((it) => it.type === "tool-error")?.error),
+    }),
+  );
+  await stage.turns.send("c", "Go");
+  await replyTo(stage, true);
+  await stage.reaches("c", "completed");
+  const copy = seen.filter(Boolean)[1] as Error;
+  deepEqual([copy instanceof RangeError, { ...copy }], [true, { ...fields, name: "RangeError" }]);
+});
+
 test(
   "hooks get an instance of a class as such after an approval",
   { todo: "it is a known issue" },

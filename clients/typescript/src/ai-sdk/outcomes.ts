@@ -10,6 +10,7 @@ import type { ResultPart } from "./parts.js";
 
 /** What fits in a step, with room for its name. */
 const MAX_OUTCOME_BYTES = 1_040_000;
+const ERRORS = [EvalError, RangeError, ReferenceError, SyntaxError, TypeError, URIError];
 
 export interface Outcome {
   forModel: ToolResultPart["output"];
@@ -19,8 +20,8 @@ export interface Outcome {
   isInexact?: true;
   /** The output in V8's form and base64, if it has dates, maps or the like, which JSON would change. */
   exact?: string;
-  /** The `Error` that the tool has thrown. */
-  error?: { name: string; message: string };
+  /** The `Error` that the tool has thrown, with the built-in class that it is of. */
+  error?: { name: string; message: string; base?: string; fields?: Record<string, JSONValue> };
 }
 
 export async function success(
@@ -42,8 +43,21 @@ export function failure(error: unknown): Outcome {
   const text = typeof error === "string" || error instanceof Error ? String(error) : JSON.stringify(error);
   return {
     forModel: { type: "error-text", value: (text ?? "unknown error").toWellFormed() },
-    ...(error instanceof Error && { error: { name: error.name, message: error.message } }),
+    ...(error instanceof Error && { error: storedError(error) }),
     ...(typeof error !== "string" && { isInexact: true }),
+  };
+}
+
+/** Of its own fields only `code` and the numbers and flags are kept. Others may have a request with its keys. */
+function storedError(error: Error): NonNullable<Outcome["error"]> {
+  const isKept = ([name, it]: [string, unknown]) =>
+    Number.isFinite(it) || typeof it === "boolean" || (name === "code" && typeof it === "string");
+  const base = ERRORS.find((it) => error instanceof it)?.name;
+  return {
+    name: error.name,
+    message: error.message,
+    base,
+    fields: Object.fromEntries(Object.entries(error).filter(isKept)),
   };
 }
 
@@ -54,7 +68,10 @@ export function denial(reason: string | undefined): Outcome {
 /** Returns or throws as the tool did. */
 export function replay(outcome: Outcome): unknown {
   const { exact, error } = outcome;
-  if (error) throw Object.assign(new Error(error.message), { name: error.name });
+  if (error) {
+    const Base = ERRORS.find(({ name }) => name === error.base) ?? Error;
+    throw Object.assign(new Base(error.message), error.fields, { name: error.name });
+  }
   if (stateOf(outcome) !== "output-available" && !("output" in outcome))
     throw shownOf(outcome) ?? "The call was denied.";
   return exact === undefined ? structuredClone(shownOf(outcome)) : deserialize(Buffer.from(exact, "base64"));
