@@ -258,10 +258,7 @@ async def test_a_node_that_times_out_lets_the_others_end(turns: Turns) -> None:
     has_timed_out = asyncio.Event()
 
     async def hang(_: Any) -> None:
-        try:
-            await asyncio.Event().wait()
-        finally:
-            has_timed_out.set()
+        await asyncio.Event().wait()
 
     async def pay(_: Any) -> Any:
         await has_timed_out.wait()
@@ -269,7 +266,9 @@ async def test_a_node_that_times_out_lets_the_others_end(turns: Turns) -> None:
             await turns.read("c")
         return {"messages": [AIMessage("paid")]}
 
-    graph = StateGraph(MessagesState).add_node(hang, timeout=1).add_node(pay)
+    # The policy hears of the timeout even if that has passed before the node began.
+    policy = RetryPolicy(retry_on=lambda _: bool(has_timed_out.set()))
+    graph = StateGraph(MessagesState).add_node(hang, timeout=0.1, retry_policy=policy).add_node(pay)
     async with answering(turns, handler_of(graph.add_edge(START, "hang").add_edge(START, "pay").compile())):
         assert (await ask(turns, "hello", "failed"))["text"] == "paid"
 
