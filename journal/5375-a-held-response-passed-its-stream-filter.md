@@ -10,3 +10,5 @@ Doing that always would be simpler, but would give every observer each event twi
 **Cost.** Where both have changed a response, the agent's stream handlers get its parts a second time.
 
 **Test.** `test_a_filter_applies_to_a_held_response`.
+
+**Afterwards.** An independent test showed an approved call being made with a filter's mask as its argument. So only text and reasoning are filtered, and a held call is shown as it was accepted.

@@ -74,7 +74,9 @@ class Filters(AbstractCapability[Any]):
     async def shown(self, accepted: ModelResponse) -> ModelResponse:
         source, own = self.filtered, _gists(accepted.parts)
         raw, filtered = _gists(self._written.parts.values()), _gists(source.parts.values())
-        if not (changed := {it for it in own if it in raw and raw[it] != filtered.get(it)}):
+        # A call stays as it is, since a run that resumes makes it with the arguments that were shown.
+        texts = (_kind_of(it) for it in accepted.parts if isinstance(it, TextPart | ThinkingPart))
+        if not (changed := {it for it in texts if it in raw and raw[it] != filtered.get(it)}):
             return accepted
         if any(own[it] != raw[it] for it in changed):
             # A judge has changed it too, so only the filters can tell what is left of it.
