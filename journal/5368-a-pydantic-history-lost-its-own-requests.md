@@ -23,3 +23,5 @@ It is now the same object, or a copy with its timestamp, or a new one in a histo
 **Left.** A summary, and a processor's edits of earlier requests or of responses, are not kept. A processor that does those runs over the whole history again. A loaded capability's instructions are given at the start of each later run, and not where it was loaded.
 
 **Tests.** `test_pydantic_requests.py`, and the programs with a processor and with enqueued messages. `compare` now lets a program name the tools that the manual says run again.
+
+**Afterwards.** A new prompt counts by its place only if no other new one differs. A failed turn's edit that has grown much is no mask, but a template with a document.

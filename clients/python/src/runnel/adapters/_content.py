@@ -49,6 +49,11 @@ def of_earlier_turn(
     return without_media(content), parts
 
 
+def may_be_mask(edited: str, original: str) -> bool:
+    """A mask leaves a text about as long as it was, and a template with a document does not."""
+    return len(edited) <= 2 * len(original) + 200
+
+
 def for_ag_ui(value: Any) -> Any:
     if (items := _parse(value)) is None:
         return as_text(value)

@@ -177,6 +177,8 @@ def _masks_in(changes: list[Any], asked: BaseMessage) -> list[Any]:
     kept = [it for it in changes if is_removed or it[0] == "replace"]
     written = [_CODEC.decode(it[2]) for it in kept if it[0] != "remove"]
     own = [it.text for it in written if is_removed or it.id == asked.id]
+    if not is_removed and not all(_content.may_be_mask(it, asked.text) for it in own):
+        return []
     return kept if (own or is_removed) and not any(asked.text in it for it in own) else []
 
 

@@ -28,7 +28,7 @@ from pydantic_ai.messages import (
 )
 
 from ..turns import Part
-from . import _parts
+from . import _content, _parts
 from ._pydantic_steps import Json, Tell, packed, unpacked
 from ._step_log import pieces_of, texts_in
 
@@ -172,6 +172,7 @@ def with_requests(
 def _mask_of(prompt: UserPromptPart, own: list[ModelMessage]) -> list[ModelMessage]:
     """What a processor has added may be why the model refused. Only a mask of the prompt counts."""
     edited = [it for it in _prompts_in(own)[:1] if _text_of(prompt) not in _text_of(it)]
+    edited = [it for it in edited if _content.may_be_mask(_text_of(it), _text_of(prompt))]
     return [ModelRequest(parts=edited or [prompt])]
 
 
@@ -269,7 +270,12 @@ def _counterparts(before: list[UserPromptPart], after: list[UserPromptPart]) -> 
     if len(before) == len(after) and all(
         it is None or it is now for it, now in zip(found, after, strict=True)
     ):
-        return [*after]
+        # If two new ones differ from those in their places, they may have changed places.
+        edited = (
+            it is None and old.content != now.content
+            for it, old, now in zip(found, before, after, strict=True)
+        )
+        return [*after] if sum(edited) <= 1 else found
     return found
 
 
