@@ -10,3 +10,5 @@ Storing every untracked value would store what an application has marked as not 
 **Left.** A subgraph with `checkpointer=True`, or one that is called in a thread, still begins anew. So does `recursion_limit`: a lower one for the rest of the run would be inherited by every subgraph.
 
 **Tests.** The three programs with limits in `test_parity_langgraph.py`.
+
+**Afterwards.** An independent test showed an old count coming back after another value had replaced it. Such a write is now stored as a removal.

@@ -29,8 +29,8 @@ class Counts:
         self._due: dict[str, dict[str, Any]] = {}
 
     def note(self, task: str, writes: Sequence[tuple[str, Any]]) -> None:
-        """Takes all writes of a task that has ended."""
-        if counts := {channel: it for channel, it in writes if _is_count(it)}:
+        """Takes all writes of a task that has ended. None stands for any other value than a count."""
+        if counts := {channel: it if _is_count(it) else None for channel, it in writes}:
             self._written[task] = counts
 
     def untracked(self, task: str, tracked: set[str]) -> dict[str, Any]:
@@ -48,7 +48,7 @@ class Counts:
         self._due = {namespace: dict(it) for namespace, it in self._stored.items()}
 
     def take(self, namespace: str) -> dict[str, Any]:
-        return {channel: _Kept(it) for channel, it in self._due.pop(namespace, {}).items()}
+        return {channel: _Kept(it) for channel, it in self._due.pop(namespace, {}).items() if it is not None}
 
 
 def _is_count(value: Any) -> bool:
