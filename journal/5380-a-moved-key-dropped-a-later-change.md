@@ -9,3 +9,5 @@
 **Left.** Over 16 KiB of moved keys in one step are not stored.
 
 **Test.** `test_changes_model.py` now moves keys, and compares their order.
+
+**Afterwards.** An earlier build took such a change for a deletion if it had changed that path already, as an independent test showed. The path now ends with an empty tuple.

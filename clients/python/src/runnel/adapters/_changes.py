@@ -66,6 +66,7 @@ class Changes:
         path = _decoded(change["path"])
         *owners, current = _objects.along(self._context, path)
         if "last" in change:
+            current = owners[-1]
             keys = _decoded(change["last"]) if isinstance(current, dict) else []
             for key in (it for it in keys if it in current):
                 current[key] = current.pop(key)
@@ -150,7 +151,7 @@ def _is_as_found(context: Any, change: Json) -> bool:
     if not _has_place(owners):
         return False
     if "last" in change:
-        return isinstance(current, dict) and change["before"] == digest_of([*current])
+        return isinstance(owners[-1], dict) and change["before"] == digest_of([*owners[-1]])
     return change.get("before") == digest_of(current) or (
         "found" in change and change["found"] == outline_of(current, context)
     )

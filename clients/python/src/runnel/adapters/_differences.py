@@ -9,7 +9,7 @@ inside the value, and another path that leads to the same object. A list's `kept
 then each object's former index, or null if it is new or another object has been put inside it.
 
 A change with `last` changes no value. Those keys have moved to the end of the dict at its path, and its
-`before` is a digest of that dict's keys.
+`before` is a digest of that dict's keys. Its path has one more key, or an earlier build would delete the dict.
 """
 
 from __future__ import annotations
@@ -159,7 +159,9 @@ def _differing(first: _Pair, moves: list[Json]) -> Iterator[_Pair]:
             if isinstance(after.value, dict) and (last := _moved(before.members, after.members)):
                 with contextlib.suppress(_values.Unstorable):
                     found = digest_of([*before.members])
-                    moves.append({"path": _encoded(pair.path), "before": found, "last": _encoded(last)})
+                    moves.append(
+                        {"path": _encoded([*pair.path, ()]), "before": found, "last": _encoded(last)}
+                    )
             for key in before.members | after.members:
                 values = before.members.get(key, ABSENT), after.members.get(key, ABSENT)
                 if values[0] is not values[1]:
