@@ -11,4 +11,4 @@ Doing that always would be simpler, but would give every observer each event twi
 
 **Test.** `test_a_filter_applies_to_a_held_response`.
 
-**Afterwards.** An independent test showed an approved call being made with a filter's mask as its argument. So only text and reasoning are filtered, and a held call is shown as it was accepted.
+**Afterwards.** An independent test showed an approved call being made with a filter's mask as its argument. So only text and reasoning are filtered, and a held call is shown as it was accepted. An agent whose responses are not held still has that fault, as before.

@@ -9,7 +9,7 @@ inside the value, and another path that leads to the same object. A list's `kept
 then each object's former index, or null if it is new or another object has been put inside it.
 
 A change with `last` changes no value. Those keys have moved to the end of the dict at its path, and its
-`before` is a digest of that dict's keys. Its path has one more key, or an earlier build would delete the dict.
+`before` is a digest of that dict's keys. Its path has one more key, or an earlier build deletes the dict.
 """
 
 from __future__ import annotations
