@@ -17,3 +17,5 @@ The first version took the larger of the two. An independent test showed that a 
 A call with its telemetry off, or with its own `integrations`, tells no global listener. Nor is one counted in a transform or a callback.
 
 **Tests.** "usage counts the models that a tool calls, once, and for their own turn" and "usage counts the models that hooks and policies call".
+
+**Afterwards.** Noting a call's end awaited its result a second time, so a policy's lazy query ran twice, as an independent test showed. The SDK now gets the promise of the first.

@@ -907,6 +907,20 @@ test("a queue's jobs are billed to their own turns", { todo: "it is a known issu
   deepEqual(await usageBesideAQueue(t, false), [120, 120]);
 });
 
+test("a policy's lazy query runs once", async (t) => {
+  const stage = await Stage.open(t, cluster.servers, (it) =>
+    isAfterTools(it) ? ["Fine."] : [{ call: "look" }],
+  );
+  let queries = 0;
+  const needsApproval = () => ({ then: (give: (it: boolean) => void) => (queries++, give(false)) });
+  await stage.serve((turn) =>
+    run(turn, { model: stage.model, tools: { look: noting([], "look", { needsApproval }) } }),
+  );
+  await stage.turns.send("c", "Go");
+  await stage.reaches("c", "completed");
+  equal(queries, 1);
+});
+
 test("usage counts the models that hooks and policies call", async (t) => {
   const stage = await Stage.open(t, cluster.servers, (it) =>
     isAfterTools(it) ? ["Fine."] : [{ call: "look" }, { call: "pay" }],

@@ -78,8 +78,10 @@ export class Usage {
     const bill = new Bill(this);
     const end = () => void (bill.isRunning = false);
     const result = current.run(bill, call);
-    void Promise.resolve(result).then(end, end);
-    return result;
+    if (typeof (result as Partial<PromiseLike<unknown>> | undefined)?.then !== "function")
+      return (end(), result);
+    // A query's builder runs each time that it is awaited.
+    return current.run(bill, () => Promise.resolve(result).finally(end)) as Result;
   }
 
   /** The same function, whose every call is counted. Any other value is given as it is. */
