@@ -907,6 +907,20 @@ test("a queue's jobs are billed to their own turns", { todo: "it is a known issu
   deepEqual(await usageBesideAQueue(t, false), [120, 120]);
 });
 
+test("a policy's lazy query runs once", async (t) => {
+  const stage = await Stage.open(t, cluster.servers, (it) =>
+    isAfterTools(it) ? ["Fine."] : [{ call: "look" }],
+  );
+  let queries = 0;
+  const needsApproval = () => ({ then: (give: (it: boolean) => void) => (queries++, give(false)) });
+  await stage.serve((turn) =>
+    run(turn, { model: stage.model, tools: { look: noting([], "look", { needsApproval }) } }),
+  );
+  await stage.turns.send("c", "Go");
+  await stage.reaches("c", "completed");
+  equal(queries, 1);
+});
+
 test("usage counts the models that hooks and policies call", async (t) => {
   const stage = await Stage.open(t, cluster.servers, (it) =>
     isAfterTools(it) ? ["Fine."] : [{ call: "look" }, { call: "pay" }],
@@ -971,6 +985,31 @@ test("a kill lets no instance of a class past the transform that knows it", asyn
   await serve();
   await stage.reaches("c", "completed");
   deepEqual(resultsIn(stage.prompts.at(-1)!), ["masked"]);
+});
+
+test("hooks get an error's built-in class, code and numbers after an approval", async (t) => {
+  const stage = await Stage.open(
+    t,
+    cluster.servers,
+    (it) => [[{ call: "look" }], [{ call: "pay" }], ["Fine."]][resultsIn(it).length]!,
+  );
+  const fields = { code: "LIMIT", statusCode: 402, isRetryable: false };
+  const execute = () => Promise.reject(Object.assign(new RangeError("no"), fields, { key: "secret" }));
+  const tools = { look: noting([], "look", { execute }), pay: noting([], "pay", { needsApproval: true }) };
+  const seen: unknown[] = [];
+  await stage.serve((turn) =>
+    run(turn, {
+      model: stage.model,
+      tools,
+      prepareStep: ({ steps }) =>
+        void seen.push(steps[0]?.content.find((it) => it.type === "tool-error")?.error),
+    }),
+  );
+  await stage.turns.send("c", "Go");
+  await replyTo(stage, true);
+  await stage.reaches("c", "completed");
+  const copy = seen.filter(Boolean)[1] as Error;
+  deepEqual([copy instanceof RangeError, { ...copy }], [true, { ...fields, name: "RangeError" }]);
 });
 
 test(
