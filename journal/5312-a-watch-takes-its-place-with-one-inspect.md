@@ -12,4 +12,6 @@ If one gets ahead, the watch begins with the snapshot that would have followed i
 
 **Costs.** A watch that is never read now loads its snapshot, and keeps it until it is closed. A program that calls `watch`, sends, and expects its message in the snapshot gets it as an event. Two tests did that.
 
+**Still open.** `turns.read` has no place. It could take one in the same way, but then each page of history would delay its server's next write. That was not tried.
+
 **Tests.** `test_a_watch_begins_where_it_is_called`, `test_no_later_call_overtakes_a_watch_of_a_long_conversation`, their like in TypeScript, and the case `an-import-overtakes-its-client-s-watch`. Both cases of 5155 pass.

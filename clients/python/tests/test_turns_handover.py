@@ -183,6 +183,20 @@ async def test_no_later_call_overtakes_a_watch_of_a_long_conversation(
                     break
 
 
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="of the queries of turns only a watch has a place"
+)
+async def test_a_read_of_turns_sees_no_later_deletion(
+    client: runnel.Client, topic: str, turns: Turns
+) -> None:
+    async def delete() -> None:
+        await client.delete("c", topic=topic, force=True)
+
+    await turns.send("c", "old")
+    read, _ = await asyncio.gather(turns.read("c"), delete())
+    assert len(read) == 1
+
+
 async def test_a_watch_that_is_closed_or_dropped_unread_ends(client: runnel.Client, turns: Turns) -> None:
     await turns.watch("c").aclose()
     turns.watch("c")
