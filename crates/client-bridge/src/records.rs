@@ -133,8 +133,6 @@ records! {
         /// stretch of some task, by the number of its first call.
         /// A host whose callers wait for each of their sends needs none of these.
         NameTask { task: u64, is_stretch: bool },
-        /// The task that has made this refused send has ended, and nobody has looked at the refusal.
-        Orphaned { call: u64 },
     }
 }
 

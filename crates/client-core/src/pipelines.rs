@@ -261,19 +261,6 @@ impl Pipelines {
         }
     }
 
-    pub fn orphan(&mut self, id: CallId) {
-        // No writer or stretch has this number.
-        const ENDED_TASKS: Sender = Sender::Anyone(0);
-        if let Some(refusal) = self.unreported.get_mut(&id)
-            && let Some(pipeline) = self.by_channel.get_mut(&refusal.key)
-            && let Some(blocker) = pipeline.blockers.iter_mut().find(|blocker| blocker.id == refusal.cause)
-            && blocker.untold.remove(&(refusal.sender, id))
-        {
-            refusal.sender = ENDED_TASKS;
-            blocker.untold.insert((ENDED_TASKS, id));
-        }
-    }
-
     /// Logs a send's failure later, unless the application has looked at it by then.
     pub fn watch(&mut self, key: ChannelKey, failed: CallId, error: &Error) {
         self.unseen.insert(failed, Unseen { key, error: error.clone(), due: self.sweeps + UNSEEN_SWEEPS });

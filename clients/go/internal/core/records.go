@@ -362,11 +362,6 @@ func (c *Commands) NameTask(task uint64, isStretch bool) {
 	c.putBool(isStretch)
 }
 
-func (c *Commands) Orphaned(call uint64) {
-	c.begin(48)
-	c.putU64(call)
-}
-
 // Events handles a batch. Bytes are views of the core's memory, and last until the method returns.
 type Events interface {
 	OnSent(call uint64, life uint64, seq uint64)

@@ -4,7 +4,6 @@ from __future__ import annotations
 
 import asyncio
 import functools
-import weakref
 from collections import deque
 from collections.abc import Callable
 from dataclasses import dataclass, field
@@ -115,7 +114,7 @@ class Engine(TurnEvents, Driver):
         self.last_call = call = self.last_call + 1
         command = write(call, monotonic(), timeout, *fields)
         if type(future) is SendFuture:
-            command = self._name_task(future) + command
+            command = self._name_task() + command
         self._calls[call] = (future, convert)
         # Whether a send is blocked depends on the refusals that have been seen or dropped by this moment.
         if self._failures.unseen or self.notices:
@@ -155,7 +154,7 @@ class Engine(TurnEvents, Driver):
         future.set_exception(Refused(error.code, error.message))
         self.last_call = call = self.last_call + 1
         cause = pb.Error(code=error.code.name, message=error.message).SerializeToString()
-        self.exchange(self._name_task(future) + records.refuse(call, wire.topic, wire.channel, cause))
+        self.exchange(self._name_task() + records.refuse(call, wire.topic, wire.channel, cause))
         self._failures.watch(call, future, error)
         return future
 
@@ -326,11 +325,9 @@ class Engine(TurnEvents, Driver):
         for call, (future, _) in list(self._calls.items()):
             self._fail(call, (Unknown if isinstance(future, WriterFuture) else failure)(code, message))
 
-    def _name_task(self, send: SendFuture[Any]) -> bytes:
+    def _name_task(self) -> bytes:
         """The command that tells the core who makes the next send, unless it knows."""
-        if not (task := self.foreign_task):
-            task = id(running := asyncio.current_task(self.loop))
-            send.maker = weakref.ref(running) if running else None
+        task = self.foreign_task or id(asyncio.current_task(self.loop))
         if task == self._named_task:
             return b""
         self._named_task = task

@@ -51,7 +51,6 @@ _pack_continue_tail = Struct("<BQ").pack
 _pack_close_tail = Struct("<BQ").pack
 _pack_set_flush_interval = Struct("<BQd").pack
 _pack_name_task = Struct("<BQ?").pack
-_pack_orphaned = Struct("<BQ").pack
 _unpack_from_sent = Struct("<BQQQ").unpack_from
 _unpack_from_done = Struct("<BQ").unpack_from
 _unpack_from_message = Struct("<BIQQQQII").unpack_from
@@ -291,10 +290,6 @@ def set_flush_interval(writer: int, interval: float) -> bytes:
 
 def name_task(task: int, is_stretch: bool) -> bytes:
     return _pack_name_task(47, task, is_stretch)
-
-
-def orphaned(call: int) -> bytes:
-    return _pack_orphaned(48, call)
 
 
 class Events(Protocol):

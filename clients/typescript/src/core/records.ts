@@ -276,10 +276,6 @@ export class Commands extends Writer {
     this.putU64(1, task);
     this.putBool(9, isStretch);
   }
-  orphaned(call: number): void {
-    this.begin(48, 9);
-    this.putU64(1, call);
-  }
 }
 
 /** Bytes are views of the core's memory, which last only until the handler returns. */

@@ -232,7 +232,6 @@ impl Client {
             Command::NameTask { task, is_stretch } => {
                 self.machine.name_sender(if is_stretch { Sender::Anyone(task) } else { Sender::Task(task) })
             }
-            Command::Orphaned { call } => self.machine.handle_orphaned(CallId(call)),
             Command::Seen { call } => self.machine.handle_reported(CallId(call)),
             Command::Dropped { call } => {
                 self.machine.handle_discarded(CallId(call));

@@ -33,12 +33,6 @@ impl Machine {
         self.pipelines.forget_refusal(call, true);
     }
 
-    /// The task that has made this refused send has ended. Another may go on with its work, so the refusal now blocks
-    /// everybody. Whoever looks at one such refusal has collected them, and is told of all.
-    pub fn handle_orphaned(&mut self, call: CallId) {
-        self.pipelines.orphan(call);
-    }
-
     /// The application does not want a call's ending, so no channel waits for that to be reported.
     pub fn handle_discarded(&mut self, call: CallId) {
         self.pipelines.forget_refusal(call, false);
