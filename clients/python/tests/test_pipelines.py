@@ -192,14 +192,14 @@ async def test_a_stream_whose_sends_come_from_short_tasks_has_no_hole(stage: Sta
     client = await stage.opened()
     sends: list[asyncio.Future[Position]] = []
     note = client.send("chat", TOO_LARGE)
-    await asyncio.create_task(step())
-    await failure(note)
     # They are all kept, so that no task has an earlier one's `id`.
-    steps = []
+    steps = [asyncio.create_task(step())]
+    await steps[0]
+    await failure(note)
     for _ in range(3):
         steps.append(asyncio.create_task(step()))
         await steps[-1]
-    let_in = client.stats().queued_calls
+    let_in = (stats := client.stats()).queued_calls + stats.calls_in_flight
     client.abort()
     await asyncio.gather(*sends, return_exceptions=True)
     assert let_in == 0
