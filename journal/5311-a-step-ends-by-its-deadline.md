@@ -1,5 +1,8 @@
 # 5311. A step outlasted its deadline
 
+**This fix has been undone, with its tests,** and the bug is open. After two mends, a third independent test showed that it still cancelled a running LangGraph node, which then booked twice: adapters run nodes and remote agents outside of steps, so the engine can't know what is running.
+A repeated effect is worse than a wait that loses nothing. The attempt is in `38b84db4` and `48faa809`, and the rest of this entry describes it.
+
 **Found by** a review. While a quota or a full disk refused a step's record, `turn.step` waited without a limit.
 
 **Cause.** [4701](4701-a-reader-waited-two-timeouts.md) knew no ending that was better than the wait.

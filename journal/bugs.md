@@ -1055,7 +1055,7 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [5375](5375-a-held-response-passed-its-stream-filter.md) A response that was held for its judges passed its stream filter.
 - [5374](5374-a-hook-s-call-got-a-new-id.md) A call that a Pydantic AI hook had made got a new id after a kill.
 - [5376](5376-a-takeover-reset-a-run-s-limit.md) A takeover reset a LangChain agent's run_limit.
-- [5311](5311-a-step-ends-by-its-deadline.md) A step that a quota kept out outlasted its deadline.
+- [5311](5311-a-step-ends-by-its-deadline.md) A step that a quota kept out outlasts its deadline, and a fix repeated tools.
 - [5313](5313-a-helper-s-sends-blocked-its-caller.md) In TypeScript, a helper's refused sends blocked its caller.
 - [5314](5314-an-overdraft-for-removals.md) A subject far over its token's quota could not delete beside a feed.
 - [5315](5315-two-bugs-beside-earlier-programs.md) An earlier erasure deleted tombstones, and an earlier server drops a dead remover's work.

@@ -355,131 +355,34 @@ async def test_a_stop_reaches_a_handler_whose_step_waits_for_a_quota(
         await until(is_cancelled.is_set)
 
 
-@pytest.mark.parametrize(
-    ("full_in", "attempts", "runs_in"),
-    [("tool", 2, 1), ("first attempt", 2, 2), ("each attempt", 3, 2)],
-)
-async def test_a_step_that_a_quota_keeps_out_ends_by_its_deadline(
-    full_in: str, attempts: int, runs_in: int, guarded: Cluster, clean_loop: None
-) -> None:
-    """A quota that is full in each attempt stands for a text that overdraws a rate ahead of the step."""
-    runs: list[int] = []
-    endings: asyncio.Queue[type[BaseException]] = asyncio.Queue()
+@pytest.mark.xfail(strict=True, reason="a step waits for as long as its record is refused")
+async def test_a_step_that_a_quota_keeps_out_ends_by_its_deadline(guarded: Cluster, clean_loop: None) -> None:
+    has_result, is_refused = asyncio.Event(), asyncio.Event()
 
     async def answer(turn: Turn) -> AsyncIterator[str]:
-        is_full = {"first attempt": turn.attempt == 1, "each attempt": not turn.steps}
-        if is_full.get(full_in):
-            await fill_quota()
         try:
-            yield await turn.step("tool", partial(tool, turn.attempt))
-        except BaseException as error:
-            endings.put_nowait(type(error))
-            raise
+            yield await turn.step("fill", fill_quota)
+        except runnel.Refused as error:
+            if error.code == Code.QUOTA_EXCEEDED:
+                is_refused.set()
 
-    async def tool(attempt: int) -> str:
-        runs.append(attempt)
-        if full_in == "tool":
-            await fill_quota()
-        return "result"
-
-    async def fill_quota() -> None:
-        await ops.admin.set_topic("turns", quota_stored_bytes=20_000)
+    async def fill_quota() -> str:
         with pytest.raises(runnel.Refused, match="QUOTA_EXCEEDED"):
-            while True:
-                await agent.send("c", "x", topic="turns")
+            for _ in range(1000):
+                await agent.send("c", "x" * 10_000, topic="turns")
+        has_result.set()
+        return "x" * 10_000
 
     async with (
         client_of_turns(guarded, "ops --admin") as ops,
-        client_of_turns(guarded, "agent --send --consume", 10) as agent,
+        client_of_turns(guarded, "agent --send --consume --quota-stored-bytes 50KiB", 5) as agent,
         background() as spawn,
     ):
-        await (turns := await Turns.open(ops)).send("c", "?")
-        await agent.admin.describe()
-        await agent.send("c", "x" * 100_000, topic="turns")
-        spawn((await Turns.open(agent)).serve(answer, deadline=PATIENCE))
-        for _ in range(attempts - 1):
-            # An error would pass for the tool's own.
-            assert await asyncio.wait_for(endings.get(), PATIENCE) is asyncio.CancelledError
-            await ops.admin.set_topic("turns", quota_stored_bytes=0)
-        await completed(turns, "c")
-        [turn] = await turns.read("c")
-        assert (turn["text"], turn["attempt"], runs) == ("result", attempts, [runs_in])
-
-
-@pytest.mark.parametrize(
-    "place",
-    [
-        "beside",
-        pytest.param("inside", marks=pytest.mark.xfail(strict=True, reason="its tool would run again")),
-    ],
-)
-async def test_a_step_that_a_quota_keeps_out_ends_without_cancelling_a_tool(
-    place: str, guarded: Cluster, clean_loop: None
-) -> None:
-    runs: list[str] = []
-    is_full, has_ended = asyncio.Event(), asyncio.Event()
-
-    async def answer(turn: Turn) -> AsyncIterator[str]:
-        with contextlib.suppress(ZeroDivisionError):
-            await turn.step("failed", lambda: 1 / 0)
-        try:
-            if place == "beside":
-                await asyncio.gather(turn.step("slow", slow), turn.step("fill", fill_quota))
-            else:
-                await turn.step("outer", partial(turn.step, "fill", fill_quota))
-        finally:
-            has_ended.set()
-        yield "done"
-
-    async def slow() -> None:
-        runs.append("slow")
-        await is_full.wait()
-        # Longer than the timeout.
-        await asyncio.sleep(12)
-
-    async def fill_quota() -> None:
-        await ops.admin.set_topic("turns", quota_stored_bytes=20_000)
-        with pytest.raises(runnel.Refused, match="QUOTA_EXCEEDED"):
-            while True:
-                await agent.send("c", "x", topic="turns")
-        is_full.set()
-
-    async with (
-        client_of_turns(guarded, "ops --admin") as ops,
-        client_of_turns(guarded, "agent --send --consume", 10) as agent,
-        background() as spawn,
-    ):
-        await (turns := await Turns.open(ops)).send("c", "?")
-        await agent.admin.describe()
-        await agent.send("c", "x" * 100_000, topic="turns")
-        spawn((await Turns.open(agent)).serve(answer, deadline=PATIENCE))
-        await until(is_full.is_set)
-        await asyncio.wait_for(has_ended.wait(), PATIENCE if place == "beside" else 13)
-        await ops.admin.set_topic("turns", quota_stored_bytes=0)
-        await completed(turns, "c")
-        assert runs == ["slow"] * (place == "beside")
-
-
-async def test_steps_that_queue_for_longer_than_the_timeout_run_once(
-    guarded: Cluster, clean_loop: None
-) -> None:
-    runs: list[int] = []
-
-    async def answer(turn: Turn) -> AsyncIterator[str]:
-        await asyncio.gather(*(turn.step(str(it), partial(runs.append, it)) for it in range(120)))
-        yield "done"
-
-    async with (
-        client_of_turns(guarded, "ops --admin") as ops,
-        client_of_turns(guarded, "agent --send --consume --quota-messages-per-second 10", 10) as agent,
-        background() as spawn,
-    ):
-        await (turns := await Turns.open(ops)).send("c", "?")
+        await (await Turns.open(ops)).send("c", "?")
         await agent.admin.describe()
         spawn((await Turns.open(agent)).serve(answer, deadline=PATIENCE))
-        await until(lambda: len(runs) >= 120)
-        await completed(turns, "c")
-        assert ((await turns.read("c"))[0]["attempt"], sorted(runs)) == (1, list(range(120)))
+        await until(has_result.is_set)
+        await asyncio.wait_for(is_refused.wait(), 7)
 
 
 async def test_a_step_that_is_too_large_for_a_quota_raises(guarded: Cluster, clean_loop: None) -> None:

@@ -16,7 +16,7 @@ use crate::io::{Io, refused};
 use crate::json::encode;
 use crate::server::{self, draft, outputs};
 use crate::topic::{Open, Registry, Topic};
-use crate::watched::Watched;
+use crate::watched::{Watched, lock};
 
 /// What the host has said about a call since it began.
 #[derive(Default)]
@@ -134,6 +134,8 @@ pub fn begin(
         Op::CheckBody { body } => task(ready(crate::body::check(&body))),
         Op::Metrics {} => task(ready(Ok(topic.with_metrics(|metrics| metrics.to_text(&topic.name))))),
         Op::Sweep { quiet } => task(async move { outputs::sweep(&topic, quiet).await }),
-        Op::Attempt { attempt, note } => task(draft::take_note(topic, attempt, note)),
+        Op::Attempt { attempt, note } => {
+            task(draft::take_note(lock(registry).drafts.get(&attempt).cloned(), note))
+        }
     }
 }

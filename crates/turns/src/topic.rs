@@ -28,8 +28,6 @@ const OUTPUT_IDLE: u64 = 3_600_000;
 pub struct Registry {
     /// The running attempts.
     pub drafts: BTreeMap<u64, Watched<Draft>>,
-    /// How many steps' records the workers of those have dealt with.
-    pub steps_taken: u64,
     /// The number of each conversation's latest write that has not ended, and what tells of its end.
     pub writes: BTreeMap<(String, String), (u64, oneshot::Receiver<()>)>,
     pub watched: BTreeMap<(String, String), Weak<Shared>>,

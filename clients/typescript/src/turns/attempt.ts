@@ -209,7 +209,6 @@ export class Attempt<Content> {
       }
       return results.get(name);
     } catch (error) {
-      this.#note({ drop_step: name }).catch(() => {});
       this.#begun.delete(name);
       for (const [wait, steps] of this.#waits) if (steps.includes(step)) this.#waits.delete(wait);
       throw error;

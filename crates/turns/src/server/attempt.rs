@@ -6,7 +6,7 @@ use std::time::Duration;
 use futures_channel::oneshot;
 use futures_util::future::{OptionFuture, join, try_join};
 use futures_util::{FutureExt, TryFutureExt};
-use runnel_client_core::{Channel, Failure, Outcome};
+use runnel_client_core::{Channel, Outcome};
 use runnel_proto::wire::append::Mode;
 use runnel_proto::wire::{Append, Form};
 use runnel_proto::{Code, Position};
@@ -215,13 +215,8 @@ impl Worker<'_> {
                             draft.with(|draft| draft.results.remove(&name));
                             Err(failure)
                         }
-                        (Ok(()), Step::Begin { name, .. }) => {
-                            draft.with(|draft| _ = draft.is_running.entry(name).and_modify(|is| *is = true));
-                            Ok(())
-                        }
                         (outcome, _) => Ok(outcome?),
                     };
-                    lock(&self.server.topic.registry).steps_taken += 1;
                     if !self.heed_halt(draft) {
                         _ = done.send(outcome);
                     }
@@ -243,44 +238,26 @@ impl Worker<'_> {
     async fn take_step(&mut self, step: &Step, draft: &Watched<Draft>) -> Outcome<()> {
         let (loan, pulse, channel) = (self.loan, self.pulse, self.conversation.channel());
         let message = match step {
-            Step::Begin { record, .. } => outgoing(record.clone()),
+            Step::Begin(record) => outgoing(record.clone()),
             Step::End { record, .. } => private(record.clone()),
         };
         let append = self.fenced(Append { messages: vec![message.clone()], ..Append::default() });
-        let begun = self.conversation.transcript.current().map_or(&[][..], |turn| &turn.begun);
-        let is_known = matches!(step, Step::Begin { name, .. } if begun.iter().any(|it| it.name == *name));
         let mut step = pin!(async {
             // The fence refuses a record only once another worker has written, which is later than the loan's end.
-            if let Step::Begin { .. } = step {
+            if let Step::Begin(_) = step {
                 pulse.confirm().await?;
             }
-            let appended = match is_known {
-                true => loan.io.append_once(channel, append).await,
-                false => loan.io.append_patiently(channel, append).await,
-            };
-            match appended {
-                Err(Failure::Refused(error)) if is_known && error.is_transient() => Ok(None),
-                appended => appended.map(|it| Some(it.end.unwrap_or_default())),
-            }
+            loan.io.append_patiently(channel, append).await.map(|it| it.end.unwrap_or_default())
         });
         loop {
             let news = loan.news_after(self.conversation.transcript.position);
             if let Some(end) = race(step.as_mut().map_ok(Some), news.map_ok(|()| None)).await? {
-                let Some(end) = end else { return self.begin_without_record().await };
                 self.next_seq += 1;
                 return self.take_own(end, message).await;
             }
             self.catch_up_patiently().await?;
             self.heed_halt(draft);
         }
-    }
-
-    /// Lets a step begin that an earlier attempt has announced, with the checks that a second `begin` would have made.
-    /// A handler whose text overdraws a rate in each attempt would otherwise never get past that step.
-    async fn begin_without_record(&mut self) -> Outcome<()> {
-        self.catch_up_patiently().await?;
-        self.heed_deletion().await?;
-        self.pulse.confirm().await
     }
 
     /// Cancels the handler if its turn has been stopped, and says whether it has.

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use futures_channel::oneshot;
-use runnel_client_core::{Failure, Outcome};
+use runnel_client_core::Outcome;
 use runnel_proto::name::PRIVATE_HEADER;
 use runnel_proto::{Code, Error};
 use serde::Deserialize;
@@ -12,11 +12,11 @@ use serde_json::value::RawValue;
 
 use super::pieces::Pieces;
 use crate::gaps::Since;
-use crate::io::{Event, refused};
+use crate::io::refused;
 use crate::json::{Json, MAX_DEPTH, Object, encode};
-use crate::topic::{Topic, check_label};
+use crate::topic::check_label;
 use crate::transcript::{Answer, Mark, Part, Reason, Resumed, Status, Turn, Usage, Wait};
-use crate::watched::lock;
+use crate::watched::Watched;
 
 /// A worker and each watcher hold a running answer in memory. This is enough for 100,000 parts of 300 bytes.
 const MAX_ANSWER_BYTES: usize = 32 << 20;
@@ -24,7 +24,6 @@ const MAX_ANSWER_BYTES: usize = 32 << 20;
 const PIECE_OVERHEAD: usize = 112;
 const MAX_USAGE_BYTES: usize = 4 << 10;
 const MAX_REASON_BYTES: usize = 1 << 10;
-const TIMEOUT_PARTS: u32 = 8;
 
 /// What a host says of an attempt, besides its chunks.
 #[derive(Deserialize)]
@@ -42,8 +41,6 @@ pub enum Note {
         /// For a handler whose other notes take another path, and may come later.
         usage: Option<Usage>,
     },
-    /// A step has ended without a result.
-    DropStep(String),
     /// Ends the attempt, and has its handler cancelled.
     Wait {
         wait: Wait,
@@ -116,10 +113,7 @@ impl Ending {
 /// A record of a step, which the handler waits for.
 pub enum Step {
     /// The step may run once this is stored, so readers know of every step that can have had an effect.
-    Begin {
-        name: String,
-        record: Object,
-    },
+    Begin(Object),
     End {
         name: String,
         record: Object,
@@ -142,8 +136,6 @@ pub struct Draft {
     usage_version: u64,
     is_usage_unsent: bool,
     pub steps: VecDeque<(Step, oneshot::Sender<Outcome<()>>)>,
-    /// The steps that have no result yet, each with whether it has been let begin.
-    pub is_running: BTreeMap<String, bool>,
     /// The results that are stored, or on their way, by their steps' names.
     pub results: BTreeMap<String, Json>,
     /// How the attempt ends, once that is known. No chunk is accepted afterwards.
@@ -177,31 +169,13 @@ fn attempt_over<T>() -> Outcome<T> {
 }
 
 /// Takes effect before it returns, and so in its order among the chunks.
-///
-/// A step ends its attempt if the client stores no step's record for a whole timeout, as an outage does. A mere error would
-/// pass for the tool's own. The worker still stores the record, so the next attempt gets further. A step that only queues,
-/// as for a rate, goes on waiting. So does one beside a running tool, which would have to run again.
-pub fn take_note(topic: Topic, attempt: u64, note: Note) -> impl Future<Output = Outcome<()>> {
-    let Topic { io, registry, .. } = topic;
-    let draft = lock(&registry).drafts.get(&attempt).cloned();
-    let taken = draft.as_ref().map_or_else(attempt_over, |draft| draft.update(|draft| draft.take_note(note)));
+pub fn take_note(draft: Option<Watched<Draft>>, note: Note) -> impl Future<Output = Outcome<()>> {
+    let taken = draft.map_or_else(attempt_over, |draft| draft.update(|draft| draft.take_note(note)));
     async move {
-        let (Some(mut stored), Some(draft)) = (taken?, draft) else { return Ok(()) };
-        // In parts, since a handler that blocks its event loop must not use up the record's time.
-        let (mut taken, mut idle_parts) = (lock(&registry).steps_taken, 0);
-        while idle_parts < TIMEOUT_PARTS || draft.with(|it| it.is_running.values().any(|&is| is)) {
-            if let Some(outcome) = io.within(io.timeout / TIMEOUT_PARTS, &mut stored).await {
-                return outcome.unwrap_or_else(|_| attempt_over());
-            }
-            let before = std::mem::replace(&mut taken, lock(&registry).steps_taken);
-            idle_parts = if taken == before { idle_parts + 1 } else { 0 };
+        match taken? {
+            Some(stored) => stored.await.unwrap_or_else(|_| attempt_over()),
+            None => Ok(()),
         }
-        if draft.update(Draft::put_off) {
-            io.emit(Event::AttemptCancelled { attempt });
-        }
-        let why = "a step's record has not been stored in time, as beside a quota or a full disk; its turn goes on later";
-        tracing::warn!("{why}");
-        Err(Failure::Unknown(Error::new(Code::Deadline, why)))
     }
 }
 
@@ -221,7 +195,6 @@ impl Draft {
             usage_version: 0,
             is_usage_unsent: false,
             steps: VecDeque::new(),
-            is_running: BTreeMap::new(),
             results: turn.steps.clone(),
             ending: None,
             problem: None,
@@ -288,12 +261,9 @@ impl Draft {
             Note::BeginStep(name) => {
                 check_label("a step's name", &name)?;
                 let record = Object::of_type("begin").with("id", &self.id).with("name", &name);
-                self.is_running.insert(name.clone(), false);
-                return Ok(Some(self.add_step(Step::Begin { name, record })));
+                return Ok(Some(self.add_step(Step::Begin(record))));
             }
-            Note::DropStep(name) => _ = self.is_running.remove(&name),
             Note::EndStep { name, result, usage } => {
-                self.is_running.remove(&name);
                 if self.results.get(&name).is_some_and(|first| *first != result) {
                     return Err(refused(
                         Code::BadRequest,
@@ -338,13 +308,6 @@ impl Draft {
             }
         }
         Ok(None)
-    }
-
-    /// Ends the attempt, and says whether its handler still runs. The results that wait are kept, but no further step begins.
-    fn put_off(&mut self) -> bool {
-        self.steps.retain(|(step, _)| matches!(step, Step::End { .. }));
-        self.ending.get_or_insert(Ending { until: Some(Due::After(0)), ..Ending::halted(Status::Postponed) });
-        !self.is_handler_done
     }
 
     fn add_step(&mut self, step: Step) -> oneshot::Receiver<Outcome<()>> {

@@ -147,8 +147,6 @@ class Turn:
         except BaseException as error:
             if isinstance(error, Exception):
                 self._storing.pop(name, None)
-            if self._attempt and not isinstance(error, GeneratorExit):
-                self._attempt.tell({"drop_step": name})
             del self._begun[name]
             self._waits = {wait: steps for wait, steps in self._waits.items() if ended not in steps}
             raise
