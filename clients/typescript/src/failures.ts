@@ -96,6 +96,8 @@ export class Failures {
   checkSender(target: Target): void {
     const cause = this.#failedSends.handedOverIn(target);
     if (!cause) return;
+    // The core knows nothing of this block, so it gives no warning that would have dropped promises collected.
+    this.hasWarned = this.#hasBlocked = true;
     const why = `an earlier send to the channel was refused: ${cause.message}`;
     const error = new Refused("EARLIER_SEND_REFUSED", why);
     if (cause.retryAfter !== undefined) error.retryAfter = cause.retryAfter;

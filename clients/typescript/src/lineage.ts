@@ -108,7 +108,8 @@ export class FailedSends {
     const followers = [...this.#byChannel.get(key)!].filter(
       (it) => it !== first && (it.stretch === first.stretch || (it.order > first.order && first.leadsTo(it))),
     );
-    if (!followers.length) return [];
+    // A batch that was made at once is no stream that could go on.
+    if (followers.every((it) => it.stretch === first.stretch)) return followers;
     first.branch.unfinished++;
     const handed = this.#handedOver.get(key) ?? new Set();
     const latestFirst = [first, ...followers].sort((one, other) => other.order - one.order);
