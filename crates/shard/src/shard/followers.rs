@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use bytes::Bytes;
-use runnel_cluster::peer::{Lead, Membership, Reluctance, Report};
+use runnel_cluster::peer::{Health, Lead, Membership, Reluctance, Report};
 use runnel_model::config::{HEARTBEAT, LONGEST_ROUND_TRIP, QUORUM_LOST, SILENCE, TICK};
 use runnel_model::ids::ReplicaId;
 use runnel_model::storage::{Job, Missing};
@@ -59,6 +59,18 @@ const SYNC_OF_A_SUCCESSOR: Duration = Duration::from_millis(250);
 /// the hung disk. Beyond the second it would stop all calls for much longer than that.
 const SYNC_FOR_A_FAILOVER: Duration = Duration::from_millis(1_200);
 const SYNC_FOR_A_LATE_FAILOVER: Duration = Duration::from_millis(1_400);
+
+/// A disk whose syncs are quicker than this keeps promise 11.
+const SYNC_THAT_SERVES_MILLIS: u32 = 500;
+
+/// Whether a node has room, and declines to lead only for syncs that still keep promise 11.
+fn serves_slowly(health: &Health) -> bool {
+    !health.nearly_full && health.longest_sync_millis.is_some_and(|it| it < SYNC_THAT_SERVES_MILLIS)
+}
+
+fn hears_close_peers(cx: ReadContext) -> bool {
+    cx.view.peers.all.values().all(|it| !it.close || it.round_trips.extremes(cx.now).is_some())
+}
 
 /// What a leader has heard of one node's replica.
 #[derive(Clone, Copy, Default)]
@@ -698,7 +710,9 @@ impl Shard {
         };
         // A leader writes every entry, so a nearly full one stops the shard's sends even if the others have room.
         let with_room = first(is_unwell || is_full, &|node| has_room(node) && (!is_full || is_placed(node)));
-        let may_be_full = is_unwell || !may_stay;
+        // So one that has room and still serves, only slowly, does better than that.
+        let may_be_full =
+            is_unwell && !(serves_slowly(&cx.view.health) && hears_close_peers(cx)) || !may_stay;
         with_room.or_else(|| may_be_full.then(|| first(is_unwell, &|_| true))?)
     }
 
@@ -758,16 +772,16 @@ impl Shard {
             // A replica that is being moved away needs a successor, however reluctant.
             let reluctant_at = if self.may_stay(cx) { peer.reluctant_at } else { Instant::ZERO };
             peer.fit_since.is_some_and(|since| is_urgent || now >= since.max(reluctant_at) + probation(node))
+                || cx.view.health.nearly_full && serves_slowly(&peer.health)
         };
         // A follower that has yet to apply a change of members would not campaign, and the handover would time out.
         let knows_members = |id| self.followers.members_known_at(id) >= self.state.summary.members_changed_at;
         // A leader lacks witnesses as soon as their disks turn slow, which is before they decline to lead. If a cut may be the
         // cause instead, a slow successor is better than none.
         let has_slower_disk = |peer: &Peer| {
-            let is_linked = |it: &Peer| !it.close || it.round_trips.extremes(now).is_some();
             cx.view.is_only_slow
                 && peer.health.write_wait_millis > cx.view.health.write_wait_millis + SLOWER_WRITE_MILLIS
-                && cx.view.peers.all.values().all(is_linked)
+                && hears_close_peers(cx)
         };
         let is_fit = |follower: &&Follower| {
             let peer = cx

@@ -551,3 +551,35 @@ fn a_slow_move_ends_although_its_sender_has_no_room_to_keep_the_log() {
         world.run_for(seconds(1) / 10);
     }
 }
+
+#[test]
+fn slow_nodes_with_room_hand_no_shard_to_a_full_one() {
+    let mut world = World::ready(Setup::small_disks(3, 0));
+    let client = world.add_client();
+    world.sent(client);
+    world.leave_free(C, 2 * RESERVE);
+    world.run_for(seconds(2));
+    [A, B].into_iter().for_each(|node| world.slow_syncs(node, Duration::from_millis(150)));
+    for _ in 0..200 {
+        world.send(client, &chat(), 10);
+        world.run_for(Duration::from_millis(50));
+        assert_ne!(world.leader(SHARD), Some(C), "the full node leads");
+    }
+}
+
+#[test]
+fn a_full_leader_hands_over_to_slow_nodes_with_room() {
+    let mut world = World::ready(Setup::small_disks(3, 0));
+    let client = world.add_client();
+    world.sent(client);
+    [B, C].into_iter().for_each(|node| world.slow_syncs(node, Duration::from_millis(150)));
+    for _ in 0..100 {
+        world.send(client, &chat(), 10);
+        world.run_for(Duration::from_millis(50));
+    }
+    assert_eq!(world.leader(SHARD), Some(A));
+    world.leave_free(A, RESERVE);
+    // B and C still count as slow at the end of this.
+    world.run_for(seconds(3));
+    assert!(matches!(world.leader(SHARD), Some(B | C)), "the full node leads");
+}
