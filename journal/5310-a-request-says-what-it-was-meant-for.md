@@ -26,7 +26,7 @@ A request without a proviso is treated as before, so nothing that 5150 lists can
 An independent test found two faults of the first form. A standby's copy has another life, so a failover passed for a deletion. The page now goes on if it sees one of its turns there, with the same id and time.
 And a page repeated a first message whose turn had come and gone during one attempt. A message whose turn has been shown now counts as stored.
 
-**Costs.** A first message that takes over 5 s to reach its shard is stored only by a repeat. It is thus not stored if its page is closed meanwhile, or while every attempt takes that long. A page that has missed a deletion makes one request more.
+**Costs.** A first message that takes over 5 s to reach its shard is stored only by a repeat. It is thus not stored if its page is closed meanwhile. Repeats get more time ([5330](5330-a-slow-route-stored-no-first-message.md)). A page that has missed a deletion makes one request more.
 
 ## What stays open
 

@@ -1062,6 +1062,8 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [5316](5316-a-damaged-message-s-turn-had-no-event.md) A damaged message's turn had no event.
 - [5317](5317-older-faults-of-turns-and-clients.md) A stranded outbox, a stale memory, a pipeline's second pipe, and other older faults.
 - [5318](5318-a-stream-is-not-always-one-task.md) A look at a refusal left a hole in a stream that was not one task.
+- [5330](5330-a-slow-route-stored-no-first-message.md) A slow route stored no first message.
+- [5331](5331-a-standby-that-is-behind-passes-for-a-deletion.md) A standby that is behind passes for a deletion. It is open.
 - [5262](5262-a-folder-s-mark-held-up-erasure.md) A folder's mark held up erasure during an upgrade.
 - [5263](5263-replaced-machines-serve-until-they-are-called.md) Replaced machines serve until they are called.
 - [5264](5264-small-faults-of-the-console.md) Small faults of the console.

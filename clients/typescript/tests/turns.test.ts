@@ -1498,6 +1498,28 @@ test("a page's late first message revives no conversation, though the page's clo
   deepEqual([await wake(), await turns.read("c")], [412, []]);
 });
 
+test("a page's first message is stored behind a route that is slower than its patience", async (t) => {
+  const { turns } = await setUp(t);
+  const handle = fetchHandler(turns, OPEN);
+  const posts: Promise<Response>[] = [];
+  const page = new Conversation<string>("/c", () => {}, {
+    async fetch(url, init) {
+      if (init.method !== "POST") return handle(new Request(`http://app${url}`, init));
+      posts.push(sleep(6_000).then(() => handle(new Request(`http://app${url}`, { ...init, signal: null }))));
+      await once(init.signal!, "abort");
+      throw init.signal!.reason;
+    },
+  });
+  t.after(() => page.close());
+  await until(() => page.connection === "connected");
+  await page.send("Hello", "a").catch((error) => equal(error.name, "UnknownOutcome"));
+  await Promise.all(posts);
+  deepEqual(
+    (await turns.read("c")).map(({ id }) => id),
+    ["a"],
+  );
+});
+
 test("a page repeats no message that may have been deleted, but sends it when told to", async (t) => {
   const { turns } = await setUp(t);
   await turns.send("c", "first");
@@ -1520,13 +1542,8 @@ test("a page does not repeat a first message whose turn it has seen", async (t) 
   deepEqual(await turns.read("c"), []);
 });
 
-test("a page's message follows its conversation to a standby", async (t) => {
-  const [{ turns: first }, { turns: standby }] = [await setUp(t), await setUp(t)];
-  const turn = { conversation: "c", id: "old", content: "?", created_at: 1e12, ended_at: 1e12 };
-  await first.import([turn]);
-  const lifeIn = async (turns: Turns<string>) => (await turns.read("c"))[0]?.cursor.split("-")[1];
-  do await standby.delete("c").then(() => standby.import([turn]));
-  while ((await lifeIn(standby)) === (await lifeIn(first)));
+/** A page that has seen `first` sends the message "a", just as its servers move to `standby`. */
+async function sendDuringFailover(t: TestContext, first: Turns<string>, standby: Turns<string>) {
   const outage = new AbortController();
   const page = new Conversation<string>("/c", () => {}, {
     onError() {},
@@ -1544,7 +1561,24 @@ test("a page's message follows its conversation to a standby", async (t) => {
   t.after(() => page.close());
   await until(() => page.turns.length);
   await page.send("new", "a");
+}
+
+test("a page's message follows its conversation to a standby", async (t) => {
+  const [{ turns: first }, { turns: standby }] = [await setUp(t), await setUp(t)];
+  const turn = { conversation: "c", id: "old", content: "?", created_at: 1e12, ended_at: 1e12 };
+  await first.import([turn]);
+  const lifeIn = async (turns: Turns<string>) => (await turns.read("c"))[0]?.cursor.split("-")[1];
+  do await standby.delete("c").then(() => standby.import([turn]));
+  while ((await lifeIn(standby)) === (await lifeIn(first)));
+  await sendDuringFailover(t, first, standby);
   equal((await standby.read("c"))[1]?.id, "a");
+});
+
+test("a page's message reaches a standby that is behind", { todo: "it is a known issue" }, async (t) => {
+  const [{ turns: first }, { turns: standby }] = [await setUp(t), await setUp(t)];
+  await first.send("c", "old");
+  await sendDuringFailover(t, first, standby);
+  equal((await standby.read("c"))[0]?.id, "a");
 });
 
 test("a page that has missed a deletion, or whose clock is slow, still sends", async (t) => {

@@ -882,18 +882,22 @@ export class Conversation<Content = unknown> {
     // An attempt that waits in a frozen server must not act after a deletion. So each names the conversation that this
     // page has seen, or else the time at which this page stops waiting for it.
     let [known, isKnownDeleted, isUnclear] = [this.turns, false, false];
+    // Behind a slow route every attempt would come too late, so each also gets the time that the earlier ones took.
+    let allowedMs = SILENCE_MS + uploadMsOf(body);
     for (let failures = 0; ; await pause(failures++)) {
       // A message whose turn has been shown is stored, and a repeat could bring it back after a deletion.
       if (isUnclear && route === "messages" && this.#posting.get(id))
         return void this.#inDoubt.delete(request);
       if (!known.length) known = this.turns;
       const seen = isKnownDeleted ? undefined : known[known.length - 1]?.cursor;
-      const proviso = seen ? { seen } : { not_after: this.#serversTime() + SILENCE_MS + uploadMsOf(body) };
+      const proviso = seen ? { seen } : { not_after: this.#serversTime() + allowedMs };
+      const began = performance.now();
       try {
         await this.#attempt(route, `${body.slice(0, -1)},"proviso":${JSON.stringify(proviso)}}`, isReceipt);
         this.#inDoubt.delete(request);
         return;
       } catch (error) {
+        allowedMs += Math.floor(performance.now() - began);
         const isRefusal = error instanceof HttpError && error.status < 500;
         if (!isRefusal) this.#inDoubt.add(request);
         isUnclear ||= !isRefusal;
