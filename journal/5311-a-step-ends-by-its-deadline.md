@@ -29,3 +29,5 @@ The deadline is slept in parts, so that a handler which blocks its event loop do
 **Test.** `test_a_step_that_a_quota_keeps_out_ends_by_its_deadline`. As an expected failure it asked for `Refused`, which would say that the step has had no effect. It now requires the cancellation, one run of the tool, and the finished turn.
 
 **A replay and a tail** were tried again, with a timeout of 2 s. Without a cluster, and with all nodes killed or frozen, a replay and a new tail fail after 2.0 s. A tail that is waiting fails after 32.0 s, which is its follow's wait and one timeout.
+
+The undone fix also let a TypeScript tool begin after its attempt had ended, and so run twice. An independent test found that, and its case, `a-step-begins-after-its-attempt-was-put-off`, passes since the undoing.
