@@ -12,7 +12,7 @@ from typing import Any, Generic, TypeVar
 from zoneinfo import ZoneInfo
 
 import pytest
-from conftest import answering, latest
+from conftest import answering, latest, until
 from langchain.agents import create_agent
 from langchain_core.messages import AIMessage, HumanMessage, RemoveMessage, ToolMessage
 from langchain_core.tools import tool
@@ -364,6 +364,46 @@ async def test_a_history_that_a_stopped_turn_has_rewritten_is_not_lost(turns: Tu
         for message, status in [("one", "completed"), ("two", "stopped"), ("three", "completed")]:
             await ask(turns, message, status)
     assert prompts[-1] == [*kept, "three"]
+
+
+async def prompt_after_a_stopped_second_payment(turns: Turns, asks_first: bool) -> list[str]:
+    """The graph gives its history new ids. Readers get that again, unless its node has asked a model."""
+    prompts: list[list[str]] = []
+
+    async def rewrite(state: MessagesState) -> Any:
+        if asks_first:
+            await Model(prompts=[]).ainvoke("Check it.")
+        anew = (masked(it, id=None) for it in state["messages"])
+        return {"messages": [RemoveMessage(REMOVE_ALL_MESSAGES), *anew]}
+
+    def pay(_: MessagesState) -> Any:
+        return {"messages": [AIMessage("Paid.")]}
+
+    async def wait(state: MessagesState) -> None:
+        prompts.append([it.text for it in state["messages"]])
+        if len(prompts) == 2:
+            await asyncio.Event().wait()
+
+    async with answering(turns, handler_of(chain(MessagesState, rewrite, pay, wait))):
+        await ask(turns, "one")
+        await turns.send("c", "two")
+        await until(lambda: len(prompts) == 2)
+        await latest(turns, text="Paid." if asks_first else "Paid.\n\nPaid.")
+        await turns.stop("c")
+        await ask(turns, "three")
+    return prompts[-1]
+
+
+@pytest.mark.parametrize("asks_first", [False, True])
+async def test_a_stop_keeps_a_text_that_a_rewritten_history_has_too(turns: Turns, asks_first: bool) -> None:
+    prompt = await prompt_after_a_stopped_second_payment(turns, asks_first)
+    assert prompt[:4] == ["one", "Paid.", "two", "Paid."]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see docs/known-issues.md")
+async def test_a_stop_does_not_repeat_a_rewritten_history(turns: Turns) -> None:
+    prompt = await prompt_after_a_stopped_second_payment(turns, asks_first=False)
+    assert prompt == ["one", "Paid.", "two", "Paid.", "three", "Paid."]
 
 
 async def test_what_a_finished_subgraph_has_said_outlasts_a_later_failure(turns: Turns) -> None:

@@ -73,6 +73,7 @@ class Memory:
                 _masks_in(start, _asked(turn["content"], turn["id"])) if turn["status"] == "failed" else start
             )
         earlier = {it.id for it in self.messages[""]}
+        said_earlier = {it.text for it in self.messages[""] if _is_said(it)} if answer else set()
         self.messages[""].append(asked)
         # How many messages have been put at the start of each namespace.
         first: Counter[str] = Counter()
@@ -80,8 +81,8 @@ class Memory:
             self._apply(change, first)
         if turn["status"] == "failed" and changes[-1:] != [["end"]]:
             self.messages[""] = [it if it.id in earlier else _without_media(it) for it in self.messages[""]]
-        # A summary may be both in front and in the answer.
-        added = {it.text for it in self.messages[""] if it.id not in earlier and _is_said(it)}
+        # A summary may be both in front and in the answer. An earlier text with a new id is no summary.
+        added = {it.text for it in self.messages[""] if it.id not in earlier and _is_said(it)} - said_earlier
         self.messages[""] += (
             it for it in answer if not _is_said(it) or _calls_in(it) or it.text not in added
         )
