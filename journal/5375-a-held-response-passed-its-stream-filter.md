@@ -11,4 +11,4 @@ Doing that always would be simpler, but would give every observer each event twi
 
 **Test.** `test_a_filter_applies_to_a_held_response`.
 
-**Afterwards.** An independent test showed an approved call being made with a filter's mask as its argument. So only text and reasoning are filtered, and a held call is shown as it was accepted. An agent whose responses are not held still has that fault, as before.
+**Afterwards.** An independent test showed an approved call being made with a filter's mask as its argument. So only text and reasoning are filtered, and a held call is shown as it was accepted. An agent whose responses are not held still has that fault, as before: its resumed run is made of the events that were shown, so a fix needs a private copy of each filtered call. `test_a_call_s_mask_reaches_readers_and_not_its_tool` is expected to fail, with and without a validator.

@@ -23,6 +23,7 @@ from pydantic_ai.messages import (
     ToolCallPart,
 )
 
+from ._pydantic_replay import with_delta
 from ._pydantic_steps import Tell
 
 
@@ -107,8 +108,9 @@ def events_of(response: ModelResponse) -> Iterator[Any]:
 
 
 async def _stream_of(response: ModelResponse) -> AsyncIterator[Any]:
-    for event in events_of(response):
-        yield event
+    for whole in events_of(response):
+        for event in with_delta(whole):
+            yield event
 
 
 def _kind_of(part: Any) -> object:

@@ -39,7 +39,7 @@ from pydantic_ai.messages import (
     ThinkingPart,
     ToolCallPart,
 )
-from pydantic_ai.models import CompletedStreamedResponse, Model
+from pydantic_ai.models import Model
 from pydantic_ai.models.wrapper import WrapperModel
 
 from ..turns import Part, Turn
@@ -47,6 +47,7 @@ from . import _parts, _values
 from ._changes import Changes, without_lost
 from ._json import as_json
 from ._pydantic_hook_calls import HookCalls
+from ._pydantic_replay import Replayed
 from ._records import digest
 from ._step_log import StepLog, pieces_of
 
@@ -364,7 +365,7 @@ class _SteppedModel(WrapperModel):
     ) -> AsyncIterator[Any]:
         parameters = model_request_parameters
         if (stored := self._steps.stored_response(parameters)) is not None:
-            yield CompletedStreamedResponse(stored, model_request_parameters=parameters, replay_events=True)
+            yield Replayed(stored, model_request_parameters=parameters, replay_events=True)
             self._steps.note(stored)
             return
         async with self.wrapped.request_stream(messages, model_settings, parameters, run_context) as stream:
