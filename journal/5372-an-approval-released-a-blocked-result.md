@@ -4,6 +4,6 @@
 
 **Cause.** Such results are held until the run goes on or the guardrail passes, but a wait released all that was held.
 
-**Fix.** A wait keeps them. After a stop during that wait, the next model is told that the call may have had its effect.
+**Fix.** A wait keeps those that can become the output ([5392](5392-a-wait-held-every-result.md)). After a stop during that wait, the next model is told that the call may have had its effect.
 
 **Test.** `a_blocked_result_beside_an_approval` in `test_parity_openai_agents.py`.

@@ -168,6 +168,21 @@ async def test_the_history_has_no_call_without_a_result(turns: Turns, model: Sta
     ]
 
 
+@pytest.mark.parametrize("last", ["refund", "look"])
+async def test_a_stop_at_an_approval_keeps_a_result_that_cannot_be_the_output(
+    turns: Turns, model: StandIn, last: str
+) -> None:
+    agent = Shop(needs_approval=True).agent
+    agent.tools.append(function_tool(lambda: "REF-77", name_override="look"))
+    agent.output_guardrails = [OutputGuardrail(lambda *_: GuardrailFunctionOutput(None, False))]
+    agent.tool_use_behavior = {"stop_at_tool_names": [last]}
+    model.script = [[call("1", "look"), call("2", "refund")], ["Fine."]]
+    async with answering(turns, partial(run, agent)):
+        await latest(turns, id=await turns.send("c", "Both"), status="waiting")
+        await latest(turns, id=await turns.send("c", "No", when_busy="interrupt"), status="completed")
+    assert ("REF-77" in str(model.requests[1]["input"])) == (last == "refund")
+
+
 async def test_a_stop_leaves_nothing_running(turns: Turns, model: StandIn) -> None:
     model.script = [["It is ", HANG], ["Next."]]
     async with answering(turns, partial(run, Shop().agent)):

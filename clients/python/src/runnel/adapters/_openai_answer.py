@@ -37,6 +37,7 @@ class Answer:
         self._held_events: list[Any] = []
         self._held_results: list[Part] = []
         self._open_calls: list[str] = []
+        self._tool_names: dict[str, str] = {}
         self._ends_with_call = False
 
     def take(self, event: StreamEvent) -> Iterator[Part]:
@@ -57,6 +58,7 @@ class Answer:
                 yield from self._hosted_calls_in(event.data)
         elif (item := as_json(event.item.raw_item)).get("type") == "function_call":
             self._open_calls.append(item["call_id"])
+            self._tool_names[item["call_id"]] = item["name"]
             yield from self._messages.add(_parts.tool_call(item["call_id"], item["name"], item["arguments"]))
         elif item.get("type") == "function_call_output" and item["call_id"] in self._open_calls:
             # A result comes when its tool has ended, and again with the others.
@@ -85,9 +87,17 @@ class Answer:
 
     def pause(self) -> Iterator[Part]:
         """The run waits for an approval. A result beside that call may still become its output."""
-        results, self._held_results = self._held_results, []
+        kept = [it for it in self._held_results if self._may_be_output(it)]
+        self._held_results = [it for it in self._held_results if it not in kept]
         yield from self.release()
-        self._held_results = results
+        self._held_results = kept
+
+    def _may_be_output(self, result: Part) -> bool:
+        if not isinstance(behavior := self._agent.tool_use_behavior, dict):
+            return True
+        # A listed name may have its namespace in front.
+        name = f".{self._tool_names[result['id']]}"
+        return any(f".{it}".endswith(name) for it in behavior.get("stop_at_tool_names", []))
 
     def finish(self, output: Any) -> Iterator[Part]:
         """Gives the run's output, if that has come from a tool or a guardrail has changed it."""
