@@ -1072,3 +1072,6 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [5269](5269-a-founder-got-its-share-slowly.md) A founder got its share of 1,500 shards slowly.
 - [5381](5381-an-error-came-back-plain.md) An AI SDK tool's error came back as a plain Error.
 - [5206](5206-two-fresh-seeds-that-stay-open.md) A read begins early beside distant peers, and an emptied node waits beside a cut link. Both are open.
+- [5390](5390-a-stop-dropped-a-repeated-text.md) A stop dropped a text that an earlier turn had too.
+- [5391](5391-a-replay-passed-a-filter-of-deltas.md) A replayed text passed a filter of deltas.
+- [5392](5392-a-wait-held-every-result.md) A stop at an approval lost a result that could not be the output.
