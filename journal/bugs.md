@@ -1072,3 +1072,4 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [5269](5269-a-founder-got-its-share-slowly.md) A founder got its share of 1,500 shards slowly.
 - [5381](5381-an-error-came-back-plain.md) An AI SDK tool's error came back as a plain Error.
 - [5206](5206-two-fresh-seeds-that-stay-open.md) A read begins early beside distant peers, and an emptied node waits beside a cut link. Both are open.
+- [5230](5230-a-reattach-that-waited-for-its-record.md) A reattach that waited for its record did not keep pools away.

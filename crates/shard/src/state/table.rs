@@ -523,14 +523,18 @@ impl Table {
         self.slots.get(id.0 as usize).is_some_and(|slot| slot.flags & LOADING != 0)
     }
 
-    /// Whether a name has a slot, even one that is still loading.
+    /// The slot of a name, even one that is still loading.
+    pub fn slot_of(&self, key: Key) -> Option<SlotId> {
+        self.find(key, self.hash(key))
+    }
+
     pub fn contains(&self, key: Key) -> bool {
-        self.find(key, self.hash(key)).is_some()
+        self.slot_of(key).is_some()
     }
 
     /// The slot of a name, if the table knows its record.
     pub fn peek(&self, key: Key) -> Option<SlotId> {
-        self.find(key, self.hash(key)).filter(|&id| self.is_loaded(id))
+        self.slot_of(key).filter(|&id| self.is_loaded(id))
     }
 
     #[inline]

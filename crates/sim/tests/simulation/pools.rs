@@ -83,6 +83,38 @@ fn an_old_offer_does_not_displace_a_holder_that_has_been_back_and_is_away_again(
     });
 }
 
+#[test]
+fn a_holder_keeps_its_channel_while_its_reattach_waits_for_the_record() {
+    let setup = |seed| {
+        let mut setup = with_short_memory(seed);
+        setup.config.checkpoint_age = seconds(2);
+        (setup.config.memory_bytes, setup.config.cache_bytes) = (128 << 20, 4 << 20);
+        setup
+    };
+    play_so_often(2, setup, |world, client| {
+        world.set_deadline(client, seconds(120));
+        let (hold, position) = (world.attached(client), world.sent(client));
+        let (_, worker) = join(world, seconds(120));
+        [B, C].into_iter().for_each(|node| await_eviction(world, node));
+        // The pool joins the new leader first, and finds the channel in the index.
+        [B, C].into_iter().for_each(|node| world.stall_requests(client, node));
+        world.kill(A);
+        world.run_until("another leads", seconds(5), |world| world.leader(SHARD).is_some_and(|it| it != A));
+        world.run_for(Duration::from_millis(1_500));
+        // No lookup hangs, so the leader stays. The reattach's is the last of a long queue.
+        [B, C].into_iter().for_each(|node| world.slow_lookups(node, seconds(1)));
+        for number in 0..1_000 {
+            world.attach(client, &Subject::new("default", &format!("dormant-{number}")), GROUP);
+        }
+        world.unstall(client);
+        world.run_for(seconds(9));
+        [B, C].into_iter().for_each(|node| world.slow_lookups(node, Duration::ZERO));
+        world.run_for(seconds(3));
+        assert_eq!(world.worker(worker).loans, []);
+        world.committed(hold, position);
+    });
+}
+
 /// Has the leader commit nothing for 5 s, during which it stays the leader. `meanwhile` runs as that begins.
 fn stall_log(world: &mut World, meanwhile: impl FnOnce(&mut World)) {
     [B, C].into_iter().for_each(|node| world.slow_syncs(node, seconds(5)));

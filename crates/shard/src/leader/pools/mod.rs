@@ -429,8 +429,9 @@ impl Pools {
         // The token may be any session's then. The channel will be offered again if it can be lent.
         let Some(candidate) = candidates.find(|it| it.token == offered) else { return true };
         candidate.session.is_some_and(|session| {
+            // The request may be waiting for this very record.
             let is_requested =
-                cx.state.table.peek(key).is_some_and(|slot| holders.holds.is_requested(slot, group));
+                cx.state.table.slot_of(key).is_some_and(|slot| holders.holds.is_requested(slot, group));
             // After a pause, the holder may only be waiting to be heard.
             let until = holders.expected_until(session, cx).max(cx.view.pause_grace_until);
             is_requested || cx.now < until
