@@ -1078,3 +1078,4 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [5390](5390-a-stop-dropped-a-repeated-text.md) A stop dropped a text that an earlier turn had too.
 - [5391](5391-a-replay-passed-a-filter-of-deltas.md) A replayed text passed a filter of deltas.
 - [5392](5392-a-wait-held-every-result.md) A stop at an approval lost a result that could not be the output.
+- [5230](5230-a-reattach-that-waited-for-its-record.md) A reattach that waited for its record did not keep pools away.
