@@ -482,3 +482,4 @@ When you add an entry, add one line for it to the list where it belongs.
 - [5268](5268-two-waits-that-stay.md) The wait beside a full disk is narrowed, and a fix for a missed split loses a message.
 - [5270](5270-four-costs-of-the-store.md) What smaller blocks would cost, and three other costs of the store that stay.
 - [5207](5207-the-waiting-room-is-undone.md) The waiting room for lookups is undone, since time ran on while calls waited in it.
+- [5499](5499-the-rest-of-the-lists.md) The open bugs after the rest of the lists, what was undone, and three rounds of testing.
