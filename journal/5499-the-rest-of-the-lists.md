@@ -43,7 +43,7 @@ Little was done for the older rows of that kind: the returning zone, arrays, a s
 | Of the first fixes | Turns, adapters, the operator's tools, limits, disks | 6, 16, 4, 8 and 3 | 28 |
 | Of their mends | Turns, adapters, limits | 5, 9 and 3 | 15 |
 
-**The finds have not run dry,** least of all in the adapters. The first four tests ran for 50 to 58 minutes, and the others for 24 to 40.
+**The finds have not run dry,** least of all in the adapters. The first four tests ran for about 50 to 60 minutes, and the others for 20 to 40.
 A record of clients' requests on `8c71d176` made 297M checks under about 1,700 faults, and no message was lost, doubled or reordered. Seven of nine later runs passed, and the tester put the other two down to the rig.
 Of the speed work, only the rule on steal had a fault ([5205](5205-steal-stopped-a-rolling-upgrade.md)). Limits on CPU and memory were only simulated for it.
 
@@ -58,7 +58,7 @@ Nobody else has read the looser bound on stale turns in `clients.rs`, or the las
 ## Other checks
 
 - All 900 nightly cases ran on `8c71d176`, with 18 shards where a case names no number. Two failed, and both were the cases' own faults, which are mended. `array-amplification` passed by chance. **They have not run after these changes,** and nor have the mutants or the fuzzers.
-- About 15,500 fresh seeds ran on several commits, and seven failed. They are in 5200, 5201, 5204, 5206 and 5260, but for 68000001560110. That had the symptom of the last, and passes since its fix, but was not traced.
+- About 16,000 fresh seeds ran on several commits, and seven failed. They are in 5200, 5201, 5204, 5206 and 5260, but for 68000001560110. That had the symptom of the last, and passes since its fix, but was not traced.
 - [The dependencies](5203-the-dependencies-and-their-advisories.md) have no known vulnerability that Runnel can reach.
 - The manual has grown by 10 KB, to 495, and by 33 since `38686322`. It was meant not to grow.
 
