@@ -44,7 +44,7 @@ Little was done for the older rows of that kind: the returning zone, arrays, a s
 | Of their mends | Turns, adapters, limits | 5, 9 and 3 | 15 |
 
 **The finds have not run dry,** least of all in the adapters. The first four tests ran for about 50 to 60 minutes, and the others for 20 to 40.
-A record of clients' requests on `8c71d176` made 297M checks under about 1,700 faults, and no message was lost, doubled or reordered. Seven of nine later runs passed, and the tester put the other two down to the rig.
+A record of clients' requests on `8c71d176` made 297M checks under about 1,700 faults, and no message was lost, doubled or reordered. Seven of nine later runs passed, and the other two were put down to the rig.
 Of the speed work, only the rule on steal had a fault ([5205](5205-steal-stopped-a-rolling-upgrade.md)). Limits on CPU and memory were only simulated for it.
 
 **These have had no independent test:** 5208, 5230, 5330, 5390 to 5392, the last mend of 5260, and the mends of 5261 and 5267. 5230 is shown only in the simulator. Five mends of the adapters have a case, but no test in CI.
@@ -57,7 +57,7 @@ Nobody else has read the looser bound on stale turns in `clients.rs`, or the las
 
 ## Other checks
 
-- All 900 nightly cases ran on `8c71d176`, with 18 shards where a case names no number. Two failed, and both were the cases' own faults, which are mended. `array-amplification` passed by chance. **They have not run after these changes,** and nor have the mutants or the fuzzers.
+- All 900 nightly cases ran on `8c71d176`, with 18 shards where a case names no number. Two failed, and both were the cases' own faults, which are mended. `array-amplification` passed by chance. After these changes **only 50 new or changed cases ran,** and no mutant or fuzzer. Two of those are of open bugs that show only now and then, and are now listed so.
 - About 16,000 fresh seeds ran on several commits, and seven failed. They are in 5200, 5201, 5204, 5206 and 5260, but for 68000001560110. That had the symptom of the last, and passes since its fix, but was not traced.
 - [The dependencies](5203-the-dependencies-and-their-advisories.md) have no known vulnerability that Runnel can reach.
 - The manual has grown by 10 KB, to 495, and by 33 since `38686322`. It was meant not to grow.

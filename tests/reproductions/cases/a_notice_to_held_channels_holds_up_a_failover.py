@@ -1,7 +1,7 @@
 """One user sends a notice to each of many quiet channels that are held, and then a node dies. Its shards must serve within 10 s.
 
-Promise 11 says that a shard with a majority accepts messages within 10 s. A leader has the held records in memory. Both followers
-have let them go, and would fall half a minute behind in looking them up. The next leader must first apply all of that.
+Promise 11 says that a shard with a majority accepts messages within 10 s. A leader has the held records in memory, so it rations
+nothing. Both followers have let them go, and fall half a minute behind in looking them up. The next leader must first apply all of that.
 The delay stands for an index that is far larger than the page cache, and the small cache spares the case two minutes of quiet.
 With CONTROL=1 the user makes as many sends to a hundredth of the channels. CHANNELS and READ_MICROS change the sizes.
 """
